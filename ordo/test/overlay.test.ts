@@ -11,6 +11,7 @@ let draws = 0;
 const below = (bound: number) => blake2b(Buffer.from(`${draws++}`)).readUInt32LE() % bound;
 /** They branch off one long path, so that many pay a toll. */
 const anyKey = () => "00".repeat(below(30)) + ["", "01", "10", "1f", "f0aa"][below(5)];
+const bytesOf = (key: string) => Buffer.from(key, "hex");
 const anyValue = () => Buffer.alloc(below(40), below(256));
 
 test("tolls, next keys and roots are those of the plain rules, through writes and undoing", () => {
@@ -20,15 +21,21 @@ test("tolls, next keys and roots are those of the plain rules, through writes an
     const state = new Overlay(parent);
     for (let step = 0; step < 1500; step++) {
       if (below(10) === 0) state.undoTo(Math.max(state.checkpoint() - below(8), 0));
-      else state.write(anyKey(), below(3) === 0 ? null : anyValue());
+      else state.write(state.cell(bytesOf(anyKey())), below(3) === 0 ? null : anyValue());
 
-      const key = anyKey();
-      assert.equal(state.depthToll(key), new Overlay(parent).depthToll(key));
-      const set = [...state.writes.keys()].filter((it) => state.writes.get(it) && it > key);
-      assert.equal(state.firstSetAfter(key), set.sort().at(0));
+      const key = bytesOf(anyKey());
+      const { changes } = state;
+      const anew = new Overlay(parent);
+      for (const { key, value } of changes) anew.write(anew.cell(key), value);
+      for (const toll of ["depthToll", "writeToll"] as const) {
+        assert.equal(state[toll](state.cell(key)), anew[toll](anew.cell(key)));
+      }
+      const set = changes.flatMap((it) => (it.value && it.key.compare(key) > 0 ? [it.key] : []));
+      assert.deepEqual(state.firstSetAfter(key), set.sort(Buffer.compare).at(0));
       if (step > 50 && step % 50 > 0) continue;
-      const left = [...new Map([...pairs, ...state.writes])].filter(([, value]) => value);
-      const { root } = finish(new Edit(parent).applying(state.writes));
+      const writes = changes.map(({ key, value }) => [key.toString("hex"), value] as const);
+      const left = [...new Map([...pairs, ...writes])].filter(([, value]) => value);
+      const { root } = finish(new Edit(state.parent).applying(changes));
       assert.equal(root, trieInMemory(new Map(left)).root);
     }
     assert.ok(state["present"], "it came to keep the keys in order");

@@ -16,7 +16,7 @@ import {
 import { blake2b, type KeyPair } from "../src/core/crypto.js";
 import { CODE } from "../src/core/sandbox/overlay.js";
 import { trieInMemory } from "../src/core/trie/edit.js";
-import type { Nibbles } from "../src/core/trie/node.js";
+import type { Nibbles } from "../src/core/trie/nibbles.js";
 import { REPOSITORY } from "./process.js";
 import * as vector from "#generators/vector.js";
 
@@ -62,7 +62,8 @@ export function writeGenesis(
   set: Key[],
   pairs: Map<Nibbles, Buffer>,
 ): Header {
-  if (!pairs.has(CODE)) pairs.set(CODE, readFileSync(SHIPPED_PROGRAM));
+  const code = CODE.toString("hex");
+  if (!pairs.has(code)) pairs.set(code, readFileSync(SHIPPED_PROGRAM));
   const header = genesisHeader(params, trieInMemory(pairs).root, set);
   const encoded = [...pairs.keys()]
     .sort()

@@ -11,7 +11,7 @@ import { sealHeader, ZERO_HASH, type Header } from "../src/core/codec/block.js";
 import { EMPTY } from "../src/core/codec/scale.js";
 import { readConfig } from "../src/node/config.js";
 import { finish, type Share } from "../src/steps.js";
-import { Edit, type Writes } from "../src/core/trie/edit.js";
+import { changesIn, Edit, type Writes } from "../src/core/trie/edit.js";
 import { Trie } from "../src/core/trie/trie.js";
 import { Thread } from "../src/threads/thread.js";
 import { Random } from "./random.js";
@@ -52,7 +52,9 @@ async function start(context: TestContext, seed: number) {
       const value = Buffer.alloc(random.oneOf([1, 32, 33, 900, 3000]), random.bytes(8));
       writes.set(`ee${key.join("")}`, random.below(3) > 0 ? value : null);
     }
-    const { root: stateRoot } = finish(new Edit(scene.store.state(parent)).applying(writes));
+    const { root: stateRoot } = finish(
+      new Edit(scene.store.state(parent)).applying(changesIn(writes)),
+    );
     const place = { parentHash: parent.hash, number: parent.number + 1, slot: ++slot, rank: 0 };
     const header = sealHeader(
       { ...place, stateRoot, bodyRoot: ZERO_HASH, announcement: null },
@@ -65,7 +67,7 @@ async function start(context: TestContext, seed: number) {
   }
   function putState(header: Header): void {
     const { parent, writes } = blocks.get(header)!;
-    const update = finish(new Edit(scene.store.state(parent)).applying(writes));
+    const update = finish(new Edit(scene.store.state(parent)).applying(changesIn(writes)));
     scene.store.putValid({ header, body: [] }, update);
   }
   let last = net.genesis;
@@ -88,7 +90,8 @@ async function start(context: TestContext, seed: number) {
       const page = (number: number) => (used.add(pageKey(number)), entries.page(number));
       const state = new Trie(root, address, { ...entries, page });
       for (const key of state.keys(EMPTY)) state.get(key);
-      for (const [key, value] of pairs) assert.deepEqual(state.read(key), value, `seed ${seed}`);
+      for (const [key, value] of pairs)
+        assert.deepEqual(state.get(Buffer.from(key, "hex")), value, `seed ${seed}`);
     }
     return [...used].sort();
   }

@@ -208,7 +208,7 @@ export class Testnet {
     for (const [key, value] of hasStake ? stakingPairs(members, validators, terms) : []) {
       pairs.set(key.toString("hex"), value);
     }
-    if (code) pairs.set(CODE, code);
+    if (code) pairs.set(CODE.toString("hex"), code);
     const params = { ...FULL_PRESET, genesisMillis: Date.now() - ageMillis, slotMillis, timings };
     const set = Array.from({ length: validators }, (_, index) => memberKey(index));
     this.genesis = writeGenesis(join(this.folder, "genesis.bin"), params, set, pairs);

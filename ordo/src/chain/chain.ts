@@ -177,7 +177,7 @@ export class Chain {
 
   private askToValidate(at: Header, transaction: Transaction, assumed?: Assumption[]): Outcome {
     const context = this.contexts.obtain(at.hash, () => contextAfter(this.store.genesis, at));
-    const [program, state] = [this.program(at), this.store.state(at)];
+    const [program, state] = [this.program(at), new Overlay(this.store.state(at))];
     const asked = { program, state, context, fuel: this.store.params.admitFuel };
     return askToValidate(asked, transaction, assumed);
   }

@@ -6,7 +6,7 @@ import { bytes, checked, prefixed, Reader, struct, wrapped } from "../core/codec
 import { MAX_KEY_BYTES, MAX_VALUE_BYTES } from "../core/sandbox/overlay.js";
 import { Program } from "../core/sandbox/program.js";
 import { finish } from "../steps.js";
-import { Edit, type Writes } from "../core/trie/edit.js";
+import { Edit, type Change } from "../core/trie/edit.js";
 import { emptyTrie, Trie } from "../core/trie/trie.js";
 import type { Database } from "./database.js";
 import type { States } from "./states.js";
@@ -38,11 +38,11 @@ export async function loadState(path: string, header: Header, database: Database
   let last: Buffer | undefined;
   let position = Opening.write(header).length;
   for (let window; (window = windowAt(path, position)).remaining > 0; position += window.offset) {
-    const batch: Writes = new Map();
+    const batch: Change[] = [];
     while (window.remaining > 0 && window.offset < BATCH_BYTES) {
       const { key, value } = Pair.read(window);
       if (last && key.compare(last) <= 0) throw new Error("its keys do not ascend");
-      batch.set((last = key).toString("hex"), value);
+      batch.push({ key: (last = key), value });
     }
     // The keys ascend, so each batch rewrites only the right edge of the trie so far.
     const { root, address, pages } = finish(new Edit(state).applying(batch));

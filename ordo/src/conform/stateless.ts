@@ -86,9 +86,9 @@ export const STATELESS = {
       state,
       trace: host,
     });
-    const writes = [...state.writes]
-      .sort(([a], [b]) => (a < b ? -1 : 1))
-      .map(([key, value]) => ["0x" + key, value && toHex(value)]);
+    const writes = state.changes
+      .sort((a, b) => a.key.compare(b.key))
+      .map(({ key, value }) => [toHex(key), value && toHex(value)]);
     return { aborted, fuel, output: toHex(output), writes, host };
   },
 

@@ -4,13 +4,38 @@ import { createHash } from "node:crypto";
 import { sr25519Verify, waitReady } from "@polkadot/wasm-crypto";
 import secp256k1 from "secp256k1/bindings.js";
 import sodium, { type Operation } from "sodium-native";
+import binding from "sodium-native/binding.js";
 import { fromHex, toHex, type Hex } from "./codec/scale.js";
 
 if (!(await waitReady())) throw new Error("cannot load the sr25519 library");
 
+const NO_KEY = new ArrayBuffer(0);
+
+/**
+ * Returns where the digest ends. The binding checks ranges itself, and the library's wrapper would
+ * double the time of a short hash.
+ */
+export function hashInto(
+  target: Uint8Array,
+  at: number,
+  length: number,
+  source: Uint8Array,
+  start: number,
+  end: number,
+): number {
+  // prettier-ignore
+  const status = binding.crypto_generichash(
+    target.buffer, target.byteOffset + at, length,
+    source.buffer, source.byteOffset + start, end - start,
+    NO_KEY, 0, 0,
+  );
+  if (status !== 0) throw new Error("libsodium cannot make that hash");
+  return at + length;
+}
+
 export function blake2b(input: Uint8Array, length = 32): Buffer {
   const digest = Buffer.allocUnsafe(length);
-  sodium.crypto_generichash(digest, input);
+  hashInto(digest, 0, length, input, 0, input.length);
   return digest;
 }
 

@@ -99,7 +99,12 @@ export class Jobs {
   validate(base: Base, transactions: Uint8Array) {
     const { parent, program, state } = this.stateAt(base);
     const context = contextAfter(this.genesis, parent);
-    const asked = { program, state, context, fuel: this.genesis.params!.admitFuel };
+    const asked = {
+      program,
+      state: new Overlay(state),
+      context,
+      fuel: this.genesis.params!.admitFuel,
+    };
     let lastMillis = performance.now();
     return bodyIn(transactions).map((transaction) => {
       const answer =

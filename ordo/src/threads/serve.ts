@@ -18,6 +18,9 @@ class Unanswered extends Error {
   }
 }
 
+// A block makes tens of thousands of small buffers, and each new slab for them is slow to get.
+Buffer.poolSize = 2 ** 17;
+
 const setup: Setup = workerData;
 // Only Linux gives each thread a priority.
 if (setup.isHumble && process.platform === "linux") {

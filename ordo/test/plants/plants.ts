@@ -20,8 +20,11 @@ const PLANTS: Record<string, Plant> = {
   "map-order": {
     about: "next_key takes a block's own writes in the order they were made, not in key order",
     apply: () =>
-      patch(Overlay.prototype, "firstSetAfter", (_, { writes }, after) =>
-        [...writes.keys()].find((key) => key > after && writes.get(key)),
+      patch(
+        Overlay.prototype,
+        "firstSetAfter",
+        (_, { changes }, after) =>
+          changes.find(({ key, value }) => value && key.compare(after) > 0)?.key,
       ),
   },
   "allocator-kept": {
@@ -94,10 +97,13 @@ const PLANTS: Record<string, Plant> = {
         const setting = honest(...args);
         const { state, genesis, parent } = setting;
         if (last?.genesis === genesis.hash && last.number > parent.number) {
-          const stale = last.state.writes;
-          patch(state, "get", (get, { writes }, key) =>
-            writes.has(key) ? get(key) : (get(key) ?? stale.get(key) ?? null),
-          );
+          const stale = last.state.changes;
+          patch(state, "get", (get, _, cell) => {
+            const isFresh = cell.value !== undefined || cell.isOld;
+            return isFresh
+              ? get(cell)
+              : (stale.find(({ key }) => key.equals(cell.key))?.value ?? null);
+          });
         }
         last = { genesis: genesis.hash, number: parent.number + 1, state };
         return setting;

@@ -33,7 +33,7 @@ export function byteLength(parts: { length: number }[]): number {
 }
 
 /** For small parts it is twice as fast as `Buffer.concat`, which checks each. */
-function joined(parts: Buffer[]): Buffer {
+export function joined(parts: Buffer[]): Buffer {
   let length = 0;
   for (const part of parts) length += part.length;
   const whole = Buffer.allocUnsafe(length);
@@ -98,6 +98,14 @@ export function compactLength(value: number): number {
   return value < 2 ** 6 ? 1 : value < 2 ** 14 ? 2 : value < 2 ** 30 ? 4 : 5;
 }
 
+/** For a value below 2^30. Returns where it ends. */
+export function writeCompact(target: Uint8Array, at: number, value: number): number {
+  const length = compactLength(value);
+  const whole = (value << 2) | (length >> 1);
+  for (let shift = 0; shift < 8 * length; shift += 8) target[at++] = whole >> shift;
+  return at;
+}
+
 export interface Codec<T> {
   read(reader: Reader): T;
   write(value: T): Buffer;
@@ -157,7 +165,9 @@ export const compact: Codec<number> = {
   write(value) {
     const length = compactLength(value);
     if (length === 5) return Buffer.of(3, ...u32.write(value));
-    return [u8, u16, u32][length >> 1].write(4 * value + (length >> 1));
+    const bytes = Buffer.allocUnsafe(length);
+    writeCompact(bytes, 0, value);
+    return bytes;
   },
 };
 

@@ -6,13 +6,22 @@
 
 import { bodyRoot, Draw, Hash, Inherent, isValidSet, Key, ZERO_HASH } from "../codec/block.js";
 import type { Block, Body, Header, Params, Transaction, UnsealedHeader } from "../codec/block.js";
-import { byteLength, bytes, checked, compactLength, encode, option } from "../codec/scale.js";
-import { prefixed, struct, tryDecode, u32, u64, u8, vec, type Decoded } from "../codec/scale.js";
+import {
+  byteLength,
+  bytes,
+  checked,
+  compactLength,
+  encode,
+  joined,
+  option,
+} from "../codec/scale.js";
+import { prefixed, struct, tryDecode, u32, u64, vec } from "../codec/scale.js";
 import type { Assumption, HostCall } from "../sandbox/machine.js";
 import { CODE, type Overlay } from "../sandbox/overlay.js";
 import { Program, type Outcome } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { Edit, type Update } from "../trie/edit.js";
+import { encodeReceipts, type Receipt } from "./receipts.js";
 
 export const MAX_TRANSACTION_BYTES = 278_528;
 const MAX_ADMISSION_BYTES = 256;
@@ -22,17 +31,8 @@ const SUCCEEDED = 0;
 export const FAILED = 1;
 const ABORTED = 2;
 
-export type Receipt = Decoded<typeof Receipt>;
-const Receipt = struct({
-  note: bytes(),
-  outcome: u8,
-  output: bytes(),
-  admitUsed: u64,
-  dispatchUsed: u64,
-});
 const Context = struct({ genesisHash: Hash, parentHash: Hash, number: u32 });
 const Authorship = struct({ slot: u64, author: Key });
-const Summary = struct({ beginUsed: u64, receipts: vec(Receipt) });
 const Admission = prefixed("\x00", struct({ limit: u64, note: bytes() }));
 const Election = option(checked(vec(Key), isValidSet, "bad set"));
 const SeededEnding = struct({ announcement: Election, seed: Hash });
@@ -226,7 +226,7 @@ export class Execution {
   /** Admits and dispatches a transaction, or changes nothing. */
   private include(transaction: Transaction): Rejected | undefined {
     const { state } = this.setting;
-    const input = Buffer.concat([this.context, transaction]);
+    const input = joined([this.context, transaction]);
     const checkpoint = state.checkpoint();
     const admit = this.call("Tessera_admit", input, this.params.admitFuel);
     const short = admit.output.length <= MAX_ADMISSION_BYTES;
@@ -255,9 +255,8 @@ export class Execution {
   /** X2 */
   private get upgrades(): true | undefined {
     const { state } = this.setting;
-    return (
-      (state.writes.has(CODE) && !state.get(CODE)!.equals(state.parent.read(CODE)!)) || undefined
-    );
+    const { value } = state.cell(CODE);
+    return (value && !value.equals(state.parent.get(CODE)!)) || undefined;
   }
 
   /** Step 4 of X3, with X2.1. */
@@ -276,7 +275,7 @@ export class Execution {
     const { genesis, parent, slot, author, state } = this.setting;
     const checkpoint = state.checkpoint();
     const child = new Execution({
-      ...{ genesis, author, state, slot: slot + 1, program: Program.of(state.get(CODE)!) },
+      ...{ genesis, author, state, slot: slot + 1, program: Program.of(state.cell(CODE).value!) },
       parent: { ...parent, hash: ZERO_HASH, number: parent.number + 1 },
       // With elections every honest block has a draw, but this block's would let its author choose.
       draw: parent.seed && { secret: ZERO_HASH, commitment: ZERO_HASH },
@@ -287,11 +286,11 @@ export class Execution {
   }
 
   private callEnd(...added: Buffer[]) {
-    const summary = encode(Summary, { beginUsed: this.beginUsed, receipts: this.receipts });
     const input = Buffer.concat([
       this.context,
       encode(Authorship, this.setting),
-      summary,
+      encode(u64, this.beginUsed),
+      encodeReceipts(this.receipts),
       ...added,
     ]);
     const { endFuel } = this.params;
@@ -304,9 +303,9 @@ export class Execution {
   }
 
   private *concluding(ending: Pick<Valid, "announcement" | "seed" | "endUsed">): Steps<Valid> {
-    const { parent, writes } = this.setting.state;
+    const { parent, changes } = this.setting.state;
     const { beginUsed, fuelUsed, receipts } = this;
-    const update = yield* new Edit(parent).applying(writes);
+    const update = yield* new Edit(parent).applying(changes);
     return { verdict: "valid", ...ending, ...update, beginUsed, fuelUsed, receipts };
   }
 

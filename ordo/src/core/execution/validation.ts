@@ -1,11 +1,10 @@
 /** Asking the program whether a transaction may be pooled (X7). */
 
 import { Key, type Transaction } from "../codec/block.js";
-import { prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
+import { joined, prefixed, struct, tryDecode, u64, type Decoded } from "../codec/scale.js";
 import type { Assumption } from "../sandbox/machine.js";
-import { Overlay } from "../sandbox/overlay.js";
+import type { Overlay } from "../sandbox/overlay.js";
 import type { Outcome, Program } from "../sandbox/program.js";
-import type { Trie } from "../trie/trie.js";
 import { reasonForRefusal } from "./execution.js";
 import { Priority } from "./priority.js";
 
@@ -17,25 +16,21 @@ const Mortal = prefixed("\x00", struct({ ...standing, lastBlock: u64 }));
 export type Validation = Decoded<typeof Immortal> & { lastBlock?: number };
 export type Answer = Validation | { refused: string };
 
-/** Its writes are discarded. */
+/** Its writes are undone, so one overlay serves many. */
 export function askToValidate(
   {
     program,
     state,
     context,
     fuel,
-  }: { program: Program; state: Trie; context: Buffer; fuel: number },
+  }: { program: Program; state: Overlay; context: Buffer; fuel: number },
   transaction: Transaction,
   assumed?: Assumption[],
 ): Outcome {
-  const input = Buffer.concat([context, transaction]);
-  return program.call({
-    entry: "Tessera_validate",
-    input,
-    fuel,
-    state: new Overlay(state),
-    assumed,
-  });
+  const input = joined([context, transaction]);
+  const outcome = program.call({ entry: "Tessera_validate", input, fuel, state, assumed });
+  state.undoTo(0);
+  return outcome;
 }
 
 export function validationIn(outcome: Outcome): Answer {

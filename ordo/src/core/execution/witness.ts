@@ -3,7 +3,7 @@
 import { isBodyOf, type Witness } from "../codec/block.js";
 import { CODE, Overlay } from "../sandbox/overlay.js";
 import { finish, type Steps } from "../steps.js";
-import type { Nibbles } from "../trie/node.js";
+import type { Cell } from "../trie/node.js";
 import { provenTrie, Recording } from "../trie/proof.js";
 import type { Trie } from "../trie/trie.js";
 import { Execution, type TracedCall, type Verdict } from "./execution.js";
@@ -13,17 +13,17 @@ type Claim = Omit<Witness, "nodes">;
 
 /** Reads all that X8 lets another executor need, which is more than Ordo's own does. */
 class ThoroughOverlay extends Overlay {
-  readonly cleared = new Set<Nibbles>();
+  readonly cleared = new Set<Cell>();
 
-  override write(key: Nibbles, value: Buffer | null): void {
-    if (!value) this.cleared.add(key);
-    super.write(key, value);
+  override write(cell: Cell, value: Buffer | null): void {
+    if (!value) this.cleared.add(cell);
+    super.write(cell, value);
   }
 
-  override nextKey(after: Nibbles, charge: (fuel: number) => void): Nibbles | undefined {
+  override nextKey(after: Buffer, charge: (fuel: number) => void): Buffer | undefined {
     const next = super.nextKey(after, charge);
-    for (const key of this.parent.scan(after)) {
-      if (key !== after && this.writes.get(key) !== null) break;
+    for (const key of this.parent.keys(after)) {
+      if (!key.equals(after) && this.cell(key).value !== null) break;
     }
     return next;
   }
@@ -36,7 +36,7 @@ function executing(
   trace?: TracedCall[],
 ): Steps<Verdict> {
   const { genesis, parent, block, author } = claim;
-  if (!state.get(CODE)) throw new Error("the state has no program at :code");
+  if (!state.parent.get(CODE)) throw new Error("the state has no program at :code");
   const program = programOf(substitutes, parent.number, state.parent);
   const { slot, draw } = block.header;
   const setting = { genesis, parent, slot, author, draw, program, state, trace };
@@ -51,7 +51,7 @@ export function* witnessing(
   const recording = new Recording(parentState);
   const state = new ThoroughOverlay(recording.trie);
   yield* executing(claim, state, substitutes);
-  for (const key of state.cleared) recording.addLoneSiblings(key);
+  for (const { key } of state.cleared) recording.addLoneSiblings(key);
   return { ...claim, nodes: recording.proof() };
 }
 

@@ -1,8 +1,9 @@
 /** The host functions (H1 to H8). Each checks its arguments, charges, acts, and then allocates. */
 
+import { copyOf, isSame } from "../bytes.js";
 import { Check } from "../checks.js";
 import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
-import type { Nibbles } from "../trie/node.js";
+import type { Cell } from "../trie/node.js";
 import { Abort, type HostFunctions, type Machine } from "./machine.js";
 import { flawIn } from "./module.js";
 import { CODE, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
@@ -39,21 +40,21 @@ function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: numb
     machine.charge(fuel + fuelPerByte * message.length);
     const name = nameOf(tag, signature, key, message);
     if (isVerified(name)) return 1;
+    const question = [copyOf(key), copyOf(message), copyOf(signature)] as const;
     if (scheme !== "ed25519" || !machine.assumed) {
-      return Number(noting(name, SCHEMES[scheme](key, message, signature)));
+      return Number(noting(name, SCHEMES[scheme](...question)));
     }
-    const check = new Check(key, message, signature);
+    const check = new Check(...question);
     if (!check.isOpen) return Number(noting(name, check.isValid));
     machine.assumed.push(new Assumed(name, check));
     return 1;
   };
 }
 
-/** Checks a key argument, and makes its function's first charge. */
-function takeKey(machine: Machine, span: bigint, fuel: number, fuelPerByte: number): Nibbles {
-  const key = machine.key(span);
-  machine.charge(fuel + fuelPerByte * (key.length / 2));
-  return key;
+/** Makes a storage function's first charge, before it reads anything. */
+function cellFor(machine: Machine, key: Uint8Array, fuel: number): Cell {
+  machine.charge(fuel);
+  return machine.state.cell(key);
 }
 
 export const HOST_FUNCTIONS: HostFunctions = {
@@ -70,40 +71,41 @@ export const HOST_FUNCTIONS: HostFunctions = {
   ext_tessera_ecdsa_verify_version_1: verifying("ecdsa", 600_000, 10),
 
   ext_storage_get_version_1(machine, keySpan: bigint) {
-    const key = takeKey(machine, keySpan, 25_000, 10);
+    const key = machine.key(keySpan);
+    const cell = cellFor(machine, key, 25_000 + 10 * key.length);
     // Before the toll, since a witness holds the value even if the toll aborts the call (X8).
-    const value = machine.state.get(key);
-    machine.charge(machine.state.depthToll(key));
-    machine.charge(10 * (value?.length ?? 0));
+    const value = machine.state.get(cell);
+    machine.charge(machine.state.depthToll(cell) + 10 * (value?.length ?? 0));
     return machine.placeOptional(value);
   },
 
   ext_storage_set_version_1(machine, keySpan: bigint, valueSpan: bigint) {
     const key = machine.key(keySpan);
-    const value = machine.span(valueSpan);
-    if (value.length > MAX_VALUE_BYTES) throw new Abort();
+    const given = machine.span(valueSpan);
+    if (given.length > MAX_VALUE_BYTES) throw new Abort();
     // Code costs more to set, and must be a valid program (H4).
-    const isCode = key === CODE || key === NEXT_CODE;
-    machine.charge(100_000 + 50 * (key.length / 2) + (isCode ? 250 : 50) * value.length);
-    machine.charge(machine.state.depthToll(key));
-    machine.charge(machine.state.writeToll(key));
+    const isCode = isSame(key, CODE) || isSame(key, NEXT_CODE);
+    const fuel = 100_000 + 50 * key.length + (isCode ? 250 : 50) * given.length;
+    const cell = cellFor(machine, key, fuel);
+    machine.charge(machine.state.depthToll(cell) + machine.state.writeToll(cell));
+    const value = copyOf(given);
     if (isCode && flawIn(value)) throw new Abort();
-    machine.state.write(key, Buffer.from(value));
+    machine.state.write(cell, value);
   },
 
   ext_storage_clear_version_1(machine, keySpan: bigint) {
-    const key = takeKey(machine, keySpan, 100_000, 50);
-    machine.charge(machine.state.depthToll(key));
-    machine.charge(machine.state.writeToll(key));
-    if (key === CODE) throw new Abort();
-    machine.state.write(key, null);
+    const key = machine.key(keySpan);
+    const cell = cellFor(machine, key, 100_000 + 50 * key.length);
+    machine.charge(machine.state.depthToll(cell) + machine.state.writeToll(cell));
+    if (isSame(key, CODE)) throw new Abort();
+    machine.state.write(cell, null);
   },
 
   ext_storage_next_key_version_1(machine, keySpan: bigint) {
-    const after = takeKey(machine, keySpan, 50_000, 10);
+    const key = machine.key(keySpan);
+    const after = cellFor(machine, key, 50_000 + 10 * key.length);
     machine.charge(machine.state.depthToll(after));
-    const next = machine.state.nextKey(after, (fuel) => machine.charge(fuel));
-    const found = next === undefined ? null : Buffer.from(next, "hex");
-    return machine.placeOptional(found);
+    const next = machine.state.nextKey(after.key, (fuel) => machine.charge(fuel));
+    return machine.placeOptional(next ?? null);
   },
 };

@@ -1,7 +1,7 @@
 /** One instance of a program: its fuel, memory and allocator (P7, P11). */
 
-import { compact, EMPTY, encode, toHex, type Hex } from "../codec/scale.js";
-import type { Nibbles } from "../trie/node.js";
+import { copyOf } from "../bytes.js";
+import { byteLength, compactLength, EMPTY, toHex, writeCompact, type Hex } from "../codec/scale.js";
 import type { Controls } from "./meter.js";
 import { PAGE_BYTES, type HostName, type Module } from "./module.js";
 import { MAX_KEY_BYTES, type Overlay } from "./overlay.js";
@@ -45,6 +45,8 @@ export class Machine {
   private readonly memory: WebAssembly.Memory;
   private readonly controls: Controls;
   private bytes: Buffer;
+  private buffer: ArrayBuffer;
+  private readonly firstFuel: number;
   private call!: Call;
   private tracedArguments: Hex[] = [];
   top: number;
@@ -55,7 +57,9 @@ export class Machine {
     private readonly hostFunctions: HostFunctions,
   ) {
     this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
-    this.bytes = Buffer.from(this.memory.buffer);
+    this.bytes = Buffer.from((this.buffer = this.memory.buffer));
+    this.firstFuel =
+      5000 + FIRST_PAGE_FUEL * module.pages + byteLength(module.data.map(({ bytes }) => bytes));
     this.top = module.heapBase!;
     const hosts = [...module.imports, ...module.stubs.values()];
     const env = {
@@ -91,12 +95,11 @@ export class Machine {
     this.call = call;
     this.reset();
     this.controls.setFuelLeft(call.fuel);
-    const dataBytes = this.module.data.reduce((sum, { bytes }) => sum + bytes.length, 0);
-    this.charge(5000 + FIRST_PAGE_FUEL * this.module.pages + dataBytes + call.input.length);
+    this.charge(this.firstFuel + call.input.length);
     const output = this.span(this.controls[entry](this.place(call.input), call.input.length));
     this.charge(20 * output.length);
     if (output.length > (call.maxOutputBytes ?? Infinity)) throw new Abort();
-    return output.length > 0 ? Buffer.from(output) : EMPTY;
+    return output.length > 0 ? copyOf(output) : EMPTY;
   }
 
   /** Nothing if the call allows none. */
@@ -111,30 +114,23 @@ export class Machine {
   }
 
   /** A view of an argument, good until memory next grows. */
-  range(address: number, length: number): Buffer {
-    return this.bytes.subarray(address >>> 0, this.endOfArgument(address >>> 0, length));
+  range(address: number, length: number): Uint8Array {
+    const start = address >>> 0;
+    if (start + length > this.bytes.length) throw new Abort();
+    const view = new Uint8Array(this.buffer, start, length);
+    if (this.call.trace) this.tracedArguments.push(toHex(copyOf(view)));
+    return view;
   }
 
-  private endOfArgument(start: number, length: number): number {
-    const end = start + length;
-    if (end > this.bytes.length) throw new Abort();
-    if (this.call.trace) this.tracedArguments.push(toHex(this.bytes.subarray(start, end)));
-    return end;
-  }
-
-  key(value: bigint): Nibbles {
-    span[0] = value;
-    if (spanHalves[1] > MAX_KEY_BYTES) throw new Abort();
-    return this.bytes.toString(
-      "hex",
-      spanHalves[0],
-      this.endOfArgument(spanHalves[0], spanHalves[1]),
-    );
-  }
-
-  span(value: bigint): Buffer {
+  span(value: bigint): Uint8Array {
     span[0] = value;
     return this.range(spanHalves[0], spanHalves[1]);
+  }
+
+  key(value: bigint): Uint8Array {
+    const key = this.span(value);
+    if (key.length > MAX_KEY_BYTES) throw new Abort();
+    return key;
   }
 
   allocate(length: number): number {
@@ -153,12 +149,15 @@ export class Machine {
 
   /** Gives the span of an `Option(Bytes)`. */
   placeOptional(value: Buffer | null): bigint {
-    const prefix = value ? encode(compact, value.length) : EMPTY;
-    const length = 1 + prefix.length + (value?.length ?? 0);
+    const prefixBytes = value ? compactLength(value.length) : 0;
+    const length = 1 + prefixBytes + (value?.length ?? 0);
     const address = this.allocate(length);
-    this.bytes[address] = value ? 1 : 0;
-    this.bytes.set(prefix, address + 1);
-    if (value) this.bytes.set(value, address + 1 + prefix.length);
+    const { bytes } = this;
+    bytes[address] = value ? 1 : 0;
+    if (value) {
+      writeCompact(bytes, address + 1, value.length);
+      bytes.set(value, address + 1 + prefixBytes);
+    }
     spanHalves[0] = address;
     spanHalves[1] = length;
     return span[0];
@@ -170,7 +169,7 @@ export class Machine {
     this.charge(ADDED_PAGE_FUEL * pages);
     if (pages > 0) {
       this.memory.grow(pages);
-      this.bytes = Buffer.from(this.memory.buffer);
+      this.bytes = Buffer.from((this.buffer = this.memory.buffer));
     }
     return before;
   }

@@ -1,14 +1,15 @@
 /** What a program sees of the state: its parent's, under the writes made so far (H2, H3, H5). */
 
 import btree from "sorted-btree";
-import type { Writes } from "../trie/edit.js";
-import { countBits, type Address, type Nibbles, type Node } from "../trie/node.js";
-import type { Trie } from "../trie/trie.js";
+import { compareBytes, copyOf } from "../bytes.js";
+import type { Change } from "../trie/edit.js";
+import { countBits, toBinary, type Binary, type Cell, type Node } from "../trie/node.js";
+import { Trie } from "../trie/trie.js";
 
 export const MAX_KEY_BYTES = 512;
 export const MAX_VALUE_BYTES = 4_194_304;
-export const CODE: Nibbles = Buffer.from(":code").toString("hex");
-export const NEXT_CODE: Nibbles = Buffer.from(":code:next").toString("hex");
+export const CODE = Buffer.from(":code");
+export const NEXT_CODE = Buffer.from(":code:next");
 
 const SKIP_FUEL = 50_000;
 const DEPTH_FUEL = 20_000;
@@ -17,67 +18,52 @@ const CHILD_FUEL = 5000;
 const FREE_REWRITE = 300_000;
 export const toll = { freeNodes: 16 };
 
-/** Names a node of the parent's state. One with no address goes by the way to it. */
-type Place = Address | Nibbles;
-/** The nodes on the way to a key in the parent's state, and the one that holds its value. */
-type Path = { key: Nibbles; nodes: Node[]; holder: Node | undefined };
-
-const KEPT_PATHS = 4;
-/** Stands for that of a written key with no toll for its depth, which has nothing left to pay. */
-const PAID: Path = { key: "", nodes: [], holder: undefined };
 /** Looking at so many keys costs less than keeping those of a full block in order. */
 const MAX_SEARCHED_KEYS = 2 ** 16;
 
-function placeOf({ key, nodes }: Path, index: number): Place {
-  if (nodes[index].address) return nodes[index].address;
-  const depth = nodes.slice(0, index).reduce((sum, { partial }) => sum + partial.length + 1, 0);
-  return key.slice(0, depth);
-}
-
 export class Overlay {
-  readonly writes: Writes = new Map();
-  private readonly journal: { key: Nibbles; before: Buffer | null | undefined; places: number }[] =
-    [];
-  /** The nodes on the paths of the keys of `writes`. */
-  private readonly rewritten = new Set<Place>();
-  /** The same in the order they came. The journal says how many there were before each write. */
-  private readonly places: Place[] = [];
-  /** The keys that `writes` sets, in order, once a program has often asked for a next key. */
-  private present?: btree.default<Nibbles>;
+  /** It reads each node once, and those nodes are this overlay's to mark. */
+  readonly parent: Trie;
+  /** The cells of keys that the parent lacks. The others are in their nodes. */
+  private readonly newcomers = new Map<Binary, Cell>();
+  /** With how many nodes each write was the first to touch. */
+  private readonly journal: { cell: Cell; before: Cell["value"]; touched: number }[] = [];
+  /** The keys that are set, in order, once a program has often asked for a next key. */
+  private present?: btree.default<Buffer>;
   private searchedKeys = 0;
-  /** The keys that have been written, and pay a toll for their depth. */
-  private deep?: Set<Nibbles>;
-  /** A call uses a few keys several times each. */
-  private readonly paths: Path[] = [];
-  private walks = 0;
 
-  constructor(readonly parent: Trie) {}
-
-  get(key: Nibbles): Buffer | null {
-    const written = this.writes.get(key);
-    if (written !== undefined) return written;
-    const { holder } = this.pathTo(key);
-    return holder ? this.parent.value(holder) : null;
+  constructor({ root, address, entries }: Trie) {
+    this.parent = new Trie(root, address, entries, true);
   }
 
-  private pathTo(key: Nibbles): Path {
-    for (const path of this.paths) if (path.key === key) return path;
-    if (this.writes.has(key) && !this.deep?.has(key)) return PAID;
-    const nodes: Node[] = [];
-    const holder = this.parent.find(key, (node) => nodes.push(node));
-    return (this.paths[this.walks++ % KEPT_PATHS] = { key, nodes, holder });
-  }
-
-  write(key: Nibbles, value: Buffer | null): void {
-    const path = this.pathTo(key);
-    if (path.nodes.length > toll.freeNodes) (this.deep ??= new Set()).add(key);
-    this.journal.push({ key, before: this.writes.get(key), places: this.places.length });
-    for (let index = this.countRewritten(path); index < path.nodes.length; index++) {
-      const place = placeOf(path, index);
-      this.rewritten.add(place);
-      this.places.push(place);
+  cell(key: Uint8Array): Cell {
+    const last = this.parent.lastOnPath(key);
+    if (last?.holds(key)) {
+      return (last.cell ??= { key: copyOf(key), last, isOld: true, value: undefined });
     }
-    this.change(key, value);
+    const cell: Cell = { key: copyOf(key), last, isOld: false, value: undefined };
+    const name = toBinary(cell.key);
+    return this.newcomers.get(name) ?? (this.newcomers.set(name, cell), cell);
+  }
+
+  get({ value, last, isOld }: Cell): Buffer | null {
+    if (value !== undefined) return value;
+    return isOld ? this.parent.value(last!) : null;
+  }
+
+  write(cell: Cell, value: Buffer | null): void {
+    let touched = 0;
+    for (let node = cell.last; node && !node.isTouched; node = node.above, touched++) {
+      node.isTouched = true;
+    }
+    this.journal.push({ cell, before: cell.value, touched });
+    this.change(cell, value);
+  }
+
+  /** The last write to each key, in the order of the first. */
+  get changes(): Change[] {
+    const firsts = this.journal.filter(({ before }) => before === undefined);
+    return firsts.map(({ cell }) => cell as Change);
   }
 
   checkpoint(): number {
@@ -85,65 +71,61 @@ export class Overlay {
   }
 
   undoTo(checkpoint: number): void {
-    for (const { key, before, places } of this.journal.splice(checkpoint).reverse()) {
-      for (const place of this.places.splice(places)) this.rewritten.delete(place);
-      this.change(key, before);
+    while (this.journal.length > checkpoint) {
+      const { cell, before, touched } = this.journal.pop()!;
+      for (let node = cell.last, left = touched; left > 0; node = node!.above, left--) {
+        node!.isTouched = false;
+      }
+      this.change(cell, before);
     }
   }
 
   /** H5 */
-  depthToll(key: Nibbles): number {
-    return DEPTH_FUEL * Math.max(this.pathTo(key).nodes.length - toll.freeNodes, 0);
+  depthToll({ last }: Cell): number {
+    return DEPTH_FUEL * Math.max((last?.depth ?? 0) - toll.freeNodes, 0);
   }
 
-  /** H5 */
-  writeToll(key: Nibbles): number {
-    const path = this.pathTo(key);
+  /** H5. All above a touched node are touched too. */
+  writeToll({ last }: Cell): number {
     let cost = 0;
-    for (let index = this.countRewritten(path); index < path.nodes.length; index++) {
-      cost += NODE_FUEL + CHILD_FUEL * countBits(path.nodes[index].bitmap);
+    for (let node: Node | undefined = last; node && !node.isTouched; node = node.above) {
+      cost += NODE_FUEL + CHILD_FUEL * countBits(node.bitmap);
     }
     return Math.max(cost - FREE_REWRITE, 0);
   }
 
-  /** They come first, since all above a rewritten node are rewritten too. */
-  private countRewritten(path: Path): number {
-    let count = path.nodes.length;
-    while (count > 0 && !this.rewritten.has(placeOf(path, count - 1))) count--;
-    return count;
-  }
-
-  nextKey(after: Nibbles, charge: (fuel: number) => void): Nibbles | undefined {
+  nextKey(after: Buffer, charge: (fuel: number) => void): Buffer | undefined {
     const written = this.firstSetAfter(after);
-    for (const key of this.parent.scan(after)) {
-      if (key === after) continue;
-      charge(this.depthToll(key));
-      if (written !== undefined && written <= key) break;
-      if (this.writes.get(key) !== null) return key;
+    for (const key of this.parent.keys(after)) {
+      if (key.equals(after)) continue;
+      const cell = this.cell(key);
+      charge(this.depthToll(cell));
+      if (written && written.compare(key) <= 0) break;
+      if (cell.value !== null) return key;
       charge(SKIP_FUEL);
     }
     return written;
   }
 
-  firstSetAfter(after: Nibbles): Nibbles | undefined {
-    if ((this.searchedKeys += this.writes.size) < MAX_SEARCHED_KEYS) {
-      let first: Nibbles | undefined;
-      for (const [key, value] of this.writes) {
-        if (value && key > after && (first === undefined || key < first)) first = key;
+  firstSetAfter(after: Buffer): Buffer | undefined {
+    if ((this.searchedKeys += this.journal.length) < MAX_SEARCHED_KEYS) {
+      let first: Buffer | undefined;
+      for (const { cell } of this.journal) {
+        if (!cell.value || compareBytes(cell.key, after) <= 0) continue;
+        if (!first || compareBytes(cell.key, first) < 0) first = cell.key;
       }
       return first;
     }
     if (!this.present) {
-      this.present = new btree.default<Nibbles>();
-      for (const [key, value] of this.writes) if (value) this.present.set(key, undefined);
+      this.present = new btree.default<Buffer>(undefined, Buffer.compare);
+      for (const { key, value } of this.changes) if (value) this.present.set(key, undefined);
     }
     return this.present.nextHigherKey(after);
   }
 
-  private change(key: Nibbles, value: Buffer | null | undefined): void {
-    if (value) this.present?.set(key, undefined);
-    else this.present?.delete(key);
-    if (value === undefined) this.writes.delete(key);
-    else this.writes.set(key, value);
+  private change(cell: Cell, value: Cell["value"]): void {
+    if (value) this.present?.set(cell.key, undefined);
+    else this.present?.delete(cell.key);
+    cell.value = value;
   }
 }

@@ -5,7 +5,8 @@
 
 import { randomFillSync } from "node:crypto";
 import { getEnvironmentData, setEnvironmentData } from "node:worker_threads";
-import { blake2b } from "../crypto.js";
+import { byteLength } from "../codec/scale.js";
+import { hashInto } from "../crypto.js";
 
 const [PLACES, WORDS, SALT_BYTES] = [2 ** 18, 8, 16];
 
@@ -21,9 +22,24 @@ const memory = (getEnvironmentData("verified") as SharedArrayBuffer | undefined)
 const salt = Buffer.from(memory, 0, SALT_BYTES);
 const words = new Int32Array(memory, SALT_BYTES);
 
+const NAME_BYTES = 4 * WORDS;
+/** Most questions fit here, after the salt. */
+const usual = Buffer.concat([salt], 512);
+
 const placeOf = (name: Buffer) => WORDS * (name.readInt32LE(0) & (PLACES - 1));
 
-export const nameOf = (...question: Buffer[]) => blake2b(Buffer.concat([salt, ...question]));
+export function nameOf(...question: Uint8Array[]): Buffer {
+  const length = SALT_BYTES + byteLength(question);
+  const whole = length <= usual.length ? usual : Buffer.concat([salt], length);
+  let at = SALT_BYTES;
+  for (const part of question) {
+    whole.set(part, at);
+    at += part.length;
+  }
+  const name = Buffer.allocUnsafe(NAME_BYTES);
+  hashInto(name, 0, NAME_BYTES, whole, 0, length);
+  return name;
+}
 
 export function isVerified(name: Buffer): boolean {
   for (let word = 0, at = placeOf(name); word < WORDS; word++) {

@@ -1,31 +1,26 @@
 /** Writing a state: one walk takes all writes down, and stores the changed nodes on its way back (T4). */
 
 import type { Hash } from "../codec/block.js";
+import { copyBytes, write24 } from "../bytes.js";
 import { EMPTY, toHex } from "../codec/scale.js";
-import { blake2b } from "../crypto.js";
+import { hashInto } from "../crypto.js";
 import { finish, type Steps } from "../steps.js";
-import {
-  ADDRESS_BYTES,
-  countBits,
-  holdsAt,
-  KINDS,
-  layout,
-  nibbleAt,
-  NO_ADDRESS,
-  Node,
-} from "./node.js";
-import type { Address, Nibbles } from "./node.js";
+import { countShared, nibbleAt, nibblesOf, type Nibbles } from "./nibbles.js";
+import { ADDRESS_BYTES, countBits, HASH_BYTES, KINDS, layout, NO_ADDRESS } from "./node.js";
+import { Node, type Address } from "./node.js";
 import { PageWriter } from "./pages.js";
 import { EMPTY_ROOT, emptyTrie, entriesInMemory, Trie } from "./trie.js";
 
-const NODES_PER_STEP = 16;
+const NODES_PER_STEP = 64;
 /** Of a node with all its children and their addresses, apart from its partial key. */
 const MAX_NODE_BYTES = 1024;
 
-/** The last write to each key, with null for a clear. */
+/** The last write to a key, with null for a clear. */
+export type Change = { readonly key: Buffer; readonly value: Buffer | null };
 export type Writes = Map<Nibbles, Buffer | null>;
-/** A write that is no clear of an absent key. */
-type Change = { key: Nibbles; value: Buffer | null };
+
+export const changesIn = (writes: Writes): Change[] =>
+  Array.from(writes, ([key, value]) => ({ key: Buffer.from(key, "hex"), value }));
 
 /** A new state, and the pages that it adds to those of the state at `baseAddress`. */
 export interface Update {
@@ -36,12 +31,14 @@ export interface Update {
 }
 
 export interface Edited {
-  partial: Nibbles;
+  source: Buffer;
+  partialAt: number;
+  partialLength: number;
   /** A new value, or the node that holds the old one. */
   value: Buffer | Node | undefined;
   bitmap: number;
   /** By nibble, those that were opened. The others are as in `base`. */
-  children: (Edited | undefined)[];
+  children: (Edited | undefined)[] | undefined;
   /** The nibbles of those, and of the children that have gone. */
   changed: number;
   base: Node | undefined;
@@ -60,11 +57,11 @@ export class Edit {
     this.pages = new PageWriter(base.entries);
   }
 
-  *applying(writes: Writes): Steps<Update> {
+  *applying(all: Change[]): Steps<Update> {
     const changes: Change[] = [];
-    for (const [key, value] of writes) {
-      if (value || this.base.find(key)) changes.push({ key, value });
-      if (!value) yield;
+    for (const change of all) {
+      if (change.value || this.base.find(change.key)) changes.push(change);
+      if (!change.value) yield;
     }
     let top = this.base.top && copy(this.base.top);
     if (changes.length > 0) top = yield* this.changing(top, changes, 0);
@@ -75,7 +72,7 @@ export class Edit {
 
   private open({ bitmap, children, base }: Edited, nibble: number): Edited | undefined {
     if (!(bitmap & (1 << nibble))) return undefined;
-    return children[nibble] ?? copy(this.base.child(base!, nibble));
+    return children?.[nibble] ?? copy(this.base.child(base!, nibble));
   }
 
   /**
@@ -88,14 +85,18 @@ export class Edit {
     changes: Change[],
     at: number,
   ): Steps<Edited | undefined> {
-    node ??= edited(changes[0].key.slice(at));
-    for (const { key } of changes) {
-      if (node.partial && !holdsAt(key, node.partial, at)) node = split(node, key, at);
+    if (!node) {
+      const { key } = changes[0];
+      node = edited(key, at, 2 * key.length - at);
     }
-    at += node.partial.length;
+    for (let index = 0; index < changes.length && node.partialLength > 0; index++) {
+      const shared = countShared(node, changes[index].key, at);
+      if (shared < node.partialLength) node = split(node, shared);
+    }
+    at += node.partialLength;
     let below: Change[][] | undefined;
     for (const change of changes) {
-      if (change.key.length === at) {
+      if (2 * change.key.length === at) {
         node.value = change.value ?? undefined;
         continue;
       }
@@ -114,7 +115,10 @@ export class Edit {
   }
 
   withChildrenStored(node: Edited): Edited {
-    for (const child of node.children) if (child) this.store(child, false);
+    const { children } = node;
+    for (let nibble = 0; children && nibble < 16; nibble++) {
+      if (children[nibble]) this.store(children[nibble]!, false);
+    }
     return node;
   }
 
@@ -122,14 +126,16 @@ export class Edit {
   merge(branch: Edited): Edited {
     const nibble = 31 - Math.clz32(branch.bitmap);
     const child = this.open(branch, nibble)!;
-    return { ...child, partial: branch.partial + nibble.toString(16) + child.partial };
+    const partial = nibblesOf(branch) + nibble.toString(16) + nibblesOf(child);
+    const source = Buffer.from(partial + "0", "hex");
+    return { ...child, source, partialAt: 0, partialLength: partial.length };
   }
 
   /** Encodes it (T2), with the addresses that follow in a page. Its opened children are stored. */
   private store(node: Edited, isTop: boolean): void {
-    const { partial, value, bitmap, children, base } = node;
-    if (this.scratch.length < MAX_NODE_BYTES + partial.length) {
-      this.scratch = Buffer.allocUnsafe(MAX_NODE_BYTES + partial.length);
+    const { partialLength, value, bitmap, children, base } = node;
+    if (this.scratch.length < MAX_NODE_BYTES + partialLength) {
+      this.scratch = Buffer.allocUnsafe(MAX_NODE_BYTES + partialLength);
     }
     const out = this.scratch;
     const isOld = value instanceof Node;
@@ -138,10 +144,10 @@ export class Edit {
 
     let valueAddress = NO_ADDRESS;
     if (isOld) {
-      at += value.source.copy(out, at, value.valueAt - (isHashed ? 0 : 1), value.childrenAt);
+      at = copyBytes(value.source, value.valueAt - (isHashed ? 0 : 1), value.childrenAt, out, at);
       if (isHashed) valueAddress = value.valueAddress;
     } else if (isHashed) {
-      at = append(out, at, blake2b(value!));
+      at = hashInto(out, at, HASH_BYTES, value!, 0, value!.length);
       valueAddress = this.pages.add(value!, value!.length);
     } else if (value) {
       out[at] = 4 * value.length;
@@ -151,11 +157,11 @@ export class Edit {
     const { addresses } = this;
     let count = 0;
     for (let nibble = 0; bitmap >> nibble > 0;) {
-      const child = children[nibble];
+      const child = children?.[nibble];
       if (child) {
         out[at] = 4 * child.reference.length;
         at = append(out, at + 1, child.reference);
-        addresses.writeUIntLE(child.address, ADDRESS_BYTES * count++, ADDRESS_BYTES);
+        writeAddress(addresses, count++, child.address);
       }
       if (node.changed & (1 << nibble) || !base) {
         nibble++;
@@ -166,36 +172,52 @@ export class Edit {
       while (nibble < 16 && !(node.changed & (1 << nibble))) nibble++;
       const until = base.indexOf(nibble);
       if (first === until) continue;
-      at += base.source.copy(out, at, base.referenceAt(first), base.referenceAt(until));
+      at = copyBytes(base.source, base.referenceAt(first), base.referenceAt(until), out, at);
       base.copyAddresses(addresses, ADDRESS_BYTES * count, first, until);
       count += until - first;
     }
 
     // What outlives a collection of V8's young generation is copied by it.
-    node.children = [];
+    node.children = undefined;
     if (at < layout.hashedNodeBytes && !isTop) {
       node.reference = Buffer.from(out.subarray(0, at));
       return;
     }
-    if (isHashed) addresses.writeUIntLE(valueAddress, ADDRESS_BYTES * count++, ADDRESS_BYTES);
+    if (isHashed) writeAddress(addresses, count++, valueAddress);
     out.set(addresses, at);
-    node.reference = blake2b(out.subarray(0, at));
+    node.reference = Buffer.allocUnsafe(HASH_BYTES);
+    hashInto(node.reference, 0, HASH_BYTES, out, 0, at);
     node.address = this.pages.add(out, at, at + ADDRESS_BYTES * count);
   }
 }
 
 /** The header, the partial key and the bitmap. Returns their length. */
-function writeOpening(out: Buffer, { partial, bitmap }: Edited, held: string): number {
+function writeOpening(out: Buffer, node: Edited, held: string): number {
+  const { source, partialAt, partialLength, bitmap } = node;
   const { high, mask } = KINDS.find((kind) => kind.branch === bitmap > 0 && kind.value === held)!;
   let at = 0;
-  out[at++] = high | Math.min(partial.length, mask);
-  for (let rest = partial.length - mask; rest >= 0; rest -= layout.lengthStep) {
+  out[at++] = high | Math.min(partialLength, mask);
+  for (let rest = partialLength - mask; rest >= 0; rest -= layout.lengthStep) {
     out[at++] = Math.min(rest, layout.lengthStep);
   }
-  const odd = partial.length % 2;
-  if (odd) out[at++] = nibbleAt(partial, 0);
-  if (partial.length > 1) at += out.write(partial.slice(odd), at, "hex");
-  return bitmap > 0 ? out.writeUInt16LE(bitmap, at) : at;
+  const end = partialAt + partialLength;
+  let from = partialAt;
+  if (partialLength & 1) out[at++] = nibbleAt(source, from++);
+  if (end & 1) {
+    for (; from < end; from += 2)
+      out[at++] = 16 * nibbleAt(source, from) + nibbleAt(source, from + 1);
+  } else {
+    at = copyBytes(source, from >> 1, end >> 1, out, at);
+  }
+  if (bitmap === 0) return at;
+  out[at] = bitmap;
+  out[at + 1] = bitmap >> 8;
+  return at + 2;
+}
+
+function writeAddress(addresses: Buffer, index: number, address: Address): void {
+  write24(addresses, ADDRESS_BYTES * index, address % 2 ** 24);
+  write24(addresses, ADDRESS_BYTES * index + 3, Math.floor(address / 2 ** 24));
 }
 
 function append(out: Buffer, at: number, bytes: Buffer): number {
@@ -203,13 +225,14 @@ function append(out: Buffer, at: number, bytes: Buffer): number {
   return at + bytes.length;
 }
 
-function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited {
-  const bitmap = base?.bitmap ?? 0;
+function edited(source: Buffer, partialAt: number, partialLength: number, base?: Node): Edited {
   return {
-    partial,
-    value,
-    bitmap,
-    children: [],
+    source,
+    partialAt,
+    partialLength,
+    value: base?.hasValue ? base : undefined,
+    bitmap: base?.bitmap ?? 0,
+    children: undefined,
     changed: 0,
     base,
     reference: EMPTY,
@@ -217,28 +240,26 @@ function edited(partial: Nibbles, value?: Edited["value"], base?: Node): Edited 
   };
 }
 
-const copy = (node: Node) => edited(node.partial, node.hasValue ? node : undefined, node);
+const copy = (node: Node) => edited(node.source, node.partialAt, node.partialLength, node);
 
 function setChild(node: Edited, nibble: number, child: Edited | undefined): void {
-  if (!node.changed) node.children = new Array(16);
-  node.children[nibble] = child;
+  (node.children ??= new Array(16))[nibble] = child;
   node.changed |= 1 << nibble;
   node.bitmap = child ? node.bitmap | (1 << nibble) : node.bitmap & ~(1 << nibble);
 }
 
-/** Puts a branch above `node`, where its partial key and the rest of `key` part ways. */
-function split(node: Edited, key: Nibbles, at: number): Edited {
-  let shared = 0;
-  while (node.partial[shared] === key[at + shared]) shared++;
-  const branch = edited(node.partial.slice(0, shared));
-  setChild(branch, nibbleAt(node.partial, shared), node);
-  node.partial = node.partial.slice(shared + 1);
+/** Puts a branch above `node`, which takes the first `shared` nibbles of its partial key. */
+function split(node: Edited, shared: number): Edited {
+  const branch = edited(node.source, node.partialAt, shared);
+  setChild(branch, nibbleAt(node.source, node.partialAt + shared), node);
+  node.partialAt += shared + 1;
+  node.partialLength -= shared + 1;
   return branch;
 }
 
 export function trieInMemory(pairs: Writes): Trie {
   const entries = entriesInMemory();
-  const { root, address, pages } = finish(new Edit(emptyTrie(entries)).applying(pairs));
+  const { root, address, pages } = finish(new Edit(emptyTrie(entries)).applying(changesIn(pairs)));
   for (const page of pages) entries.pages.set(...page);
   return new Trie(root, address, entries);
 }

@@ -1,7 +1,8 @@
 /** Finds the pages that states use. */
 
 import type { Steps } from "../steps.js";
-import { nibbleAt, NO_ADDRESS, type Address, type Nibbles, type Node } from "./node.js";
+import { nibblesOf, type Nibbles } from "./nibbles.js";
+import { NO_ADDRESS, type Address, type Node } from "./node.js";
 import { pageNumberOf } from "./pages.js";
 import type { Trie } from "./trie.js";
 
@@ -11,20 +12,20 @@ const WORD_BITS = 30;
 /** `key` leads to the end of the node's partial key. */
 type Place = { trie: Trie; node: Node; key: Nibbles };
 
-const topOf = (trie?: Trie) => trie?.top && { trie, node: trie.top, key: trie.top.partial };
+const topOf = (trie?: Trie) => trie?.top && { trie, node: trie.top, key: nibblesOf(trie.top) };
 
 const addressOfChild = ({ node }: Place, nibble: number) =>
   node.has(nibble) ? node.addressOf(node.indexOf(nibble)) : NO_ADDRESS;
 
 function childOf({ trie, node, key }: Place, nibble: number): Place {
   const child = trie.child(node, nibble);
-  return { trie, node: child, key: key + nibble.toString(16) + child.partial };
+  return { trie, node: child, key: key + nibble.toString(16) + nibblesOf(child) };
 }
 
 /** Goes down towards that key, until it is as deep. */
 function towards(key: Nibbles, place?: Place): Place | undefined {
   while (place && place.key.length < key.length) {
-    const nibble = nibbleAt(key, place.key.length);
+    const nibble = parseInt(key[place.key.length], 16);
     place = place.node.has(nibble) ? childOf(place, nibble) : undefined;
   }
   return place;

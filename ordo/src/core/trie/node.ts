@@ -3,10 +3,9 @@
  * in common. This file is the encoding of one node (T2, T3), which is read where it lies.
  */
 
+import { copyBytes, read24 } from "../bytes.js";
 import { blake2b } from "../crypto.js";
-
-/** A key or part of one, as hex digits without `0x`. String order is the order of keys. */
-export type Nibbles = string;
+import { countShared, type Partial } from "./nibbles.js";
 
 /** Bytes, one a character. V8 slices and looks up such strings far faster than buffers. */
 export type Binary = string;
@@ -31,15 +30,6 @@ export const KINDS = [
   { high: 0x10, mask: 15, branch: true, value: "hashed" },
 ];
 
-export function nibbleAt(key: Nibbles, index: number): number {
-  const code = key.charCodeAt(index);
-  return code < 97 ? code - 48 : code - 87;
-}
-
-/** `startsWith` goes a character at a time, and a leaf has about 90. */
-export const holdsAt = (key: Nibbles, part: Nibbles, at: number) =>
-  key.slice(at, at + part.length) === part;
-
 export function ensureCanonical(condition: unknown): asserts condition {
   if (!condition) throw new Error("a trie node is not in canonical form (T5)");
 }
@@ -55,24 +45,53 @@ export function countBits(bitmap: number): number {
   return BITS_IN_BYTE[bitmap & 255] + BITS_IN_BYTE[bitmap >> 8];
 }
 
-/** In a page, the addresses of its children follow its encoding, and then that of a hashed value. */
-export class Node {
-  readonly partial: Nibbles;
-  readonly bitmap: number;
-  readonly hasValue: boolean;
-  readonly isHashed: boolean;
-  /** Of the value itself, or its hash. It ends where the references to the children (T3) begin. */
-  readonly valueAt: number;
-  readonly childrenAt: number;
-  /** By index, those that a trie has remembered. */
-  children: (Node | undefined)[] | undefined;
+/** A key that a block uses. `value` is what the block last wrote to it, with null for a clear. */
+export interface Cell {
+  readonly key: Buffer;
+  /** Of the nodes on its path (T5). */
+  readonly last: Node | undefined;
+  /** That node holds its value in the parent's state. */
+  readonly isOld: boolean;
+  value: Buffer | null | undefined;
+}
 
-  constructor(
-    readonly source: Buffer,
-    readonly start: number,
-    readonly end: number,
-    readonly address = NO_ADDRESS,
-  ) {
+/** In a page, the addresses of its children follow its encoding, and then that of a hashed value. */
+export class Node implements Partial {
+  // A field that is not only declared is set twice, and V8 then does not know its type.
+  declare readonly source: Buffer;
+  declare readonly start: number;
+  declare readonly end: number;
+  declare readonly address: Address;
+  declare readonly above: Node | undefined;
+  /** How many nodes are on the path to it, itself included. */
+  declare readonly depth: number;
+  /** The nibble of a key at which its partial key begins. */
+  declare readonly keyAt: number;
+  declare readonly partialAt: number;
+  declare readonly partialLength: number;
+  declare readonly bitmap: number;
+  declare readonly hasValue: boolean;
+  declare readonly isHashed: boolean;
+  /** Of the value itself, or its hash. It ends where the references to the children (T3) begin. */
+  declare readonly valueAt: number;
+  declare readonly childrenAt: number;
+  /** These three are for a trie that remembers its nodes. Children are by index. */
+  declare children: (Node | undefined)[] | undefined;
+  /** H5 */
+  declare isTouched: boolean;
+  declare cell: Cell | undefined;
+
+  constructor(source: Buffer, start: number, end: number, address: Address, above?: Node) {
+    this.source = source;
+    this.start = start;
+    this.end = end;
+    this.address = address;
+    this.above = above;
+    this.depth = above ? above.depth + 1 : 1;
+    this.keyAt = above ? above.keyAt + above.partialLength + 1 : 0;
+    this.children = undefined;
+    this.isTouched = false;
+    this.cell = undefined;
     const kind = KIND_BY_BYTE[source[start]];
     ensureCanonical(kind);
     let at = start + 1;
@@ -82,9 +101,9 @@ export class Node {
       while (source[at++] === layout.lengthStep);
     }
     ensureCanonical(length % 2 === 0 || source[at] < 16);
-    this.partial = length
-      ? source.toString("hex", at, (at += (length + 1) >> 1)).slice(length % 2)
-      : "";
+    this.partialAt = 2 * at + (length & 1);
+    this.partialLength = length;
+    at += (length + 1) >> 1;
     this.bitmap = kind.branch ? source[at++] | (source[at++] << 8) : 0;
     this.hasValue = kind.value !== "none";
     this.isHashed = kind.value === "hashed";
@@ -100,6 +119,13 @@ export class Node {
     const children = countBits(this.bitmap);
     ensureCanonical(this.skipReferences(children) === end);
     ensureCanonical(!kind.branch || children > (this.hasValue ? 0 : 1));
+  }
+
+  /** For the last node on the path to that key. */
+  holds(key: Uint8Array): boolean {
+    const { hasValue, keyAt, partialLength } = this;
+    if (!hasValue || keyAt + partialLength !== 2 * key.length) return false;
+    return countShared(this, key, keyAt) === partialLength;
   }
 
   /** The value itself, or its hash. */
@@ -122,14 +148,16 @@ export class Node {
 
   addressOf(index: number): Address {
     if (!this.address) return NO_ADDRESS;
-    return this.source.readUIntLE(this.end + ADDRESS_BYTES * index, ADDRESS_BYTES);
+    const at = this.end + ADDRESS_BYTES * index;
+    return read24(this.source, at) + read24(this.source, at + 3) * 2 ** 24;
   }
 
   /** Those of the children from one index until another. */
   copyAddresses(target: Buffer, at: number, first: number, until: number): void {
-    for (let from = ADDRESS_BYTES * first; from < ADDRESS_BYTES * until; from++) {
-      target[at++] = this.address ? this.source[this.end + from] : NO_ADDRESS;
-    }
+    const from = ADDRESS_BYTES * first;
+    const to = ADDRESS_BYTES * until;
+    if (this.address) copyBytes(this.source, this.end + from, this.end + to, target, at);
+    else target.fill(NO_ADDRESS, at, at + to - from);
   }
 
   /** Where the reference begins, with its length. */

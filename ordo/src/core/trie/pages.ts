@@ -5,6 +5,7 @@
  */
 
 import { crc32 } from "node:zlib";
+import { copyBytes, read24, write24 } from "../bytes.js";
 import { Node, type Address } from "./node.js";
 
 /** An entry that is larger has a page to itself. */
@@ -13,6 +14,8 @@ const OFFSETS = 2 ** 11;
 const LENGTH_BYTES = 3;
 /** Each page ends in one. It starts from the page's number, so that none can pass for another. */
 const CHECKSUM_BYTES = 4;
+/** Pages are cut from slabs, which grow to this as a block adds more. */
+const MAX_SLAB_BYTES = 2 ** 18;
 
 export interface Pages {
   page(number: number): Buffer;
@@ -23,12 +26,12 @@ export interface Pages {
 export const pageNumberOf = (address: Address) => Math.floor(address / OFFSETS);
 const pageOf = (pages: Pages, address: Address) => pages.page(pageNumberOf(address));
 const startOf = (address: Address) => (address & (OFFSETS - 1)) + LENGTH_BYTES;
-const endOf = (page: Buffer, start: number) =>
-  start + page.readUIntLE(start - LENGTH_BYTES, LENGTH_BYTES);
+const endOf = (page: Buffer, start: number) => start + read24(page, start - LENGTH_BYTES);
 
-export function nodeAt(pages: Pages, address: Address): Node {
+export function nodeAt(pages: Pages, address: Address, above?: Node): Node {
   const page = pageOf(pages, address);
-  return new Node(page, startOf(address), endOf(page, startOf(address)), address);
+  const start = startOf(address);
+  return new Node(page, start, endOf(page, start), address, above);
 }
 
 export function entryAt(pages: Pages, address: Address): Buffer {
@@ -46,7 +49,8 @@ export function isIntact(page: Buffer, number: number): boolean {
 
 export class PageWriter {
   private readonly written = new Map<number, Buffer>();
-  private page = Buffer.alloc(0);
+  private slab = Buffer.alloc(0);
+  private page: Buffer = this.slab;
   private number = 0;
   private length = 0;
 
@@ -57,14 +61,24 @@ export class PageWriter {
     const needed = LENGTH_BYTES + bytes + CHECKSUM_BYTES;
     if (this.length + needed > this.page.length) {
       this.close();
-      this.page = Buffer.allocUnsafe(Math.max(PAGE_BYTES, needed));
+      this.page = needed > PAGE_BYTES ? Buffer.allocUnsafeSlow(needed) : this.cutPage();
       this.number = this.pages.newPage();
       this.length = 0;
     }
     const offset = this.length;
-    this.page.writeUIntLE(entryBytes, offset, LENGTH_BYTES);
-    this.length += LENGTH_BYTES + source.copy(this.page, offset + LENGTH_BYTES, 0, bytes);
+    write24(this.page, offset, entryBytes);
+    this.length = copyBytes(source, 0, bytes, this.page, offset + LENGTH_BYTES);
     return this.number * OFFSETS + offset;
+  }
+
+  private cutPage(): Buffer {
+    if (this.slab.length === 0) {
+      const bytes = Math.min(PAGE_BYTES * (this.written.size + 1), MAX_SLAB_BYTES);
+      this.slab = Buffer.allocUnsafeSlow(bytes);
+    }
+    const page = this.slab.subarray(0, PAGE_BYTES);
+    this.slab = this.slab.subarray(PAGE_BYTES);
+    return page;
   }
 
   close(): Map<number, Buffer> {

@@ -1,7 +1,7 @@
 /** Proofs (T5). To prove something is to look it up, and note every entry that was fetched. */
 
 import type { Hash } from "../codec/block.js";
-import { digest, HASH_BYTES, NO_ADDRESS, type Binary, type Nibbles } from "./node.js";
+import { digest, HASH_BYTES, NO_ADDRESS, type Binary, type Node } from "./node.js";
 import { entriesInMemory, Trie } from "./trie.js";
 
 export class Recording {
@@ -21,14 +21,16 @@ export class Recording {
   }
 
   /** Adds each child that a branch on the path to `key` might have to merge with (X8). */
-  addLoneSiblings(key: Nibbles): void {
-    this.trie.find(key, (node) => {
+  addLoneSiblings(key: Buffer): void {
+    const path: Node[] = [];
+    for (let node = this.trie.lastOnPath(key); node; node = node.above) path.unshift(node);
+    for (const node of path) {
       const lacking = [...Array(16).keys()].filter((nibble) => {
         const reference = node.has(nibble) ? node.reference(node.indexOf(nibble)) : "";
         return reference.length === HASH_BYTES && !this.fetched.has(reference);
       });
       if (lacking.length === 1) this.trie.child(node, lacking[0]);
-    });
+    }
   }
 
   proof(): Buffer[] {
@@ -47,7 +49,7 @@ export function* provingRange(trie: Trie, from: Buffer, until: Buffer | null, ma
     yield;
   }
   // Also when the range was cut short, since the cut may have come at its very last key.
-  if (until) recording.trie.find(until.toString("hex"));
+  if (until) recording.trie.find(until);
   return recording.proof();
 }
 

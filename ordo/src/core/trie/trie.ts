@@ -3,21 +3,12 @@
 import type { Hash } from "../codec/block.js";
 import { fromHex, toHex } from "../codec/scale.js";
 import { hashOf } from "../crypto.js";
-import { ensureCanonical, fromBinary, HASH_BYTES, layout, nibbleAt, NO_ADDRESS } from "./node.js";
-import {
-  countBits,
-  holdsAt,
-  Node,
-  toBinary,
-  type Address,
-  type Binary,
-  type Nibbles,
-} from "./node.js";
+import { countShared, nibbleAt, nibblesOf, type Nibbles } from "./nibbles.js";
+import { countBits, ensureCanonical, fromBinary, HASH_BYTES, layout, NO_ADDRESS } from "./node.js";
+import { Node, toBinary, type Address, type Binary } from "./node.js";
 import { entryAt, nodeAt, type Pages } from "./pages.js";
 
 export const EMPTY_ROOT = hashOf(Buffer.of(0));
-/** The first to be read are those near the top. More would cost the collector more than they save. */
-const REMEMBERED_BRANCHES = 256;
 
 /** Where the entries of states are: in a database, in memory, or in a proof. */
 export interface Entries extends Pages {
@@ -37,17 +28,19 @@ export function entriesInMemory(byHash = new Map<Binary, Buffer>()) {
   };
 }
 
-const whole = (encoding: Buffer) => new Node(encoding, 0, encoding.length);
+const whole = (encoding: Buffer, above?: Node) =>
+  new Node(encoding, 0, encoding.length, NO_ADDRESS, above);
 const encodingOf = ({ source, start, end }: Node) => source.subarray(start, end);
 
 export class Trie {
   readonly top: Node | undefined;
-  private remembered = 0;
 
   constructor(
     readonly root: Hash,
     readonly address: Address,
     readonly entries: Entries,
+    /** It keeps each node that it has read, which suits one block's work and no more. */
+    private readonly remembers = false,
   ) {
     const hash = toBinary(fromHex(root));
     if (root === EMPTY_ROOT) return;
@@ -67,8 +60,7 @@ export class Trie {
     const known = parent.children?.[index];
     if (known) return known;
     const child = this.readChild(parent, index);
-    if (!child.bitmap || this.remembered === REMEMBERED_BRANCHES) return child;
-    this.remembered++;
+    if (!this.remembers) return child;
     parent.children ??= new Array(countBits(parent.bitmap));
     return (parent.children[index] = child);
   }
@@ -77,11 +69,11 @@ export class Trie {
     const address = parent.addressOf(index);
     let child;
     if (address) {
-      child = nodeAt(this.entries, address);
+      child = nodeAt(this.entries, address, parent);
     } else {
       const reference = parent.reference(index);
-      if (reference.length < HASH_BYTES) return whole(fromBinary(reference));
-      child = whole(this.byHash(reference, layout.hashedNodeBytes));
+      if (reference.length < HASH_BYTES) return whole(fromBinary(reference), parent);
+      child = whole(this.byHash(reference, layout.hashedNodeBytes), parent);
     }
     this.entries.note?.(parent.reference(index), encodingOf(child));
     return child;
@@ -99,31 +91,34 @@ export class Trie {
   }
 
   get(key: Buffer): Buffer | null {
-    return this.read(key.toString("hex"));
-  }
-
-  read(key: Nibbles): Buffer | null {
     const holder = this.find(key);
     return holder ? this.value(holder) : null;
   }
 
   /** Whether a key has the same value in both states. A hashed value is not fetched. */
   agreesWith(other: Trie, key: Buffer): boolean {
-    const [ours, theirs] = [this, other].map((state) => state.find(key.toString("hex")));
+    const [ours, theirs] = [this, other].map((state) => state.find(key));
     return ours?.heldValue === theirs?.heldValue && ours?.isHashed === theirs?.isHashed;
   }
 
-  /** Visits the path to a key (T5), and gives the node that holds its value. A hashed one is not fetched. */
-  find(key: Nibbles, visit?: (node: Node) => void): Node | undefined {
-    for (let node = this.top, at = 0; node;) {
-      visit?.(node);
-      if (node.partial && !holdsAt(key, node.partial, at)) break;
-      at += node.partial.length;
-      if (at === key.length) return node.hasValue ? node : undefined;
-      const nibble = nibbleAt(key, at++);
-      node = node.has(nibble) ? this.child(node, nibble) : undefined;
+  /** The node that holds a key's value. A hashed one is not fetched. */
+  find(key: Uint8Array): Node | undefined {
+    const last = this.lastOnPath(key);
+    return last?.holds(key) ? last : undefined;
+  }
+
+  /** T5. The rest of the path is above it. */
+  lastOnPath(key: Uint8Array): Node | undefined {
+    let node = this.top;
+    while (node) {
+      const { keyAt, partialLength } = node;
+      if (keyAt + partialLength >= 2 * key.length) break;
+      if (partialLength > 0 && countShared(node, key, keyAt) < partialLength) break;
+      const nibble = nibbleAt(key, keyAt + partialLength);
+      if (!node.has(nibble)) break;
+      node = this.child(node, nibble);
     }
-    return undefined;
+    return node;
   }
 
   /** The keys from `from` on, ascending. */
@@ -132,9 +127,9 @@ export class Trie {
   }
 
   /** Visits only the path to `from` and to each key that is asked for, as X8 requires. */
-  *scan(from: Nibbles, node = this.top, above: Nibbles = ""): Generator<Nibbles> {
+  private *scan(from: Nibbles, node = this.top, above: Nibbles = ""): Generator<Nibbles> {
     if (!node) return;
-    const key = above + node.partial;
+    const key = above + nibblesOf(node);
     if (node.hasValue && key >= from) yield key;
     for (let nibble = 0; node.bitmap >> nibble > 0; nibble++) {
       const below = key + nibble.toString(16);

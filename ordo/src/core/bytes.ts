@@ -1,0 +1,46 @@
+/** For a few bytes, the checks and native calls of `Buffer` cost several times the work. */
+
+/** A loop is quicker than a view and a native copy up to this. */
+const SHORT_BYTES = 100;
+
+/** Returns where the copy ends. */
+export function copyBytes(
+  source: Uint8Array,
+  start: number,
+  end: number,
+  target: Uint8Array,
+  at: number,
+): number {
+  if (end - start <= SHORT_BYTES) {
+    while (start < end) target[at++] = source[start++];
+    return at;
+  }
+  target.set(new Uint8Array(source.buffer, source.byteOffset + start, end - start), at);
+  return at + end - start;
+}
+
+export function copyOf(source: Uint8Array): Buffer {
+  const copy = Buffer.allocUnsafe(source.length);
+  copy.set(source);
+  return copy;
+}
+
+export function compareBytes(a: Uint8Array, b: Uint8Array): number {
+  const shorter = Math.min(a.length, b.length);
+  for (let at = 0; at < shorter; at++) if (a[at] !== b[at]) return a[at] - b[at];
+  return a.length - b.length;
+}
+
+export const isSame = (a: Uint8Array, b: Uint8Array) =>
+  a.length === b.length && compareBytes(a, b) === 0;
+
+/** Little-endian. */
+export const read24 = (bytes: Uint8Array, at: number) =>
+  bytes[at] | (bytes[at + 1] << 8) | (bytes[at + 2] << 16);
+
+/** The low 24 bits. */
+export function write24(bytes: Uint8Array, at: number, value: number): void {
+  bytes[at] = value;
+  bytes[at + 1] = value >> 8;
+  bytes[at + 2] = value >> 16;
+}
