@@ -26,15 +26,15 @@ test("tolls, next keys and roots are those of the plain rules, through writes an
       const key = bytesOf(anyKey());
       const { changes } = state;
       const anew = new Overlay(parent);
-      for (const { key, value } of changes) anew.write(anew.cell(key), value);
+      for (const { key, value } of changes) anew.write(anew.cell(key), value!);
       for (const toll of ["depthToll", "writeToll"] as const) {
         assert.equal(state[toll](state.cell(key)), anew[toll](anew.cell(key)));
       }
-      const set = changes.flatMap((it) => (it.value && it.key.compare(key) > 0 ? [it.key] : []));
-      assert.deepEqual(state.firstSetAfter(key), set.sort(Buffer.compare).at(0));
-      if (step > 50 && step % 50 > 0) continue;
-      const writes = changes.map(({ key, value }) => [key.toString("hex"), value] as const);
+      const writes = changes.map(({ key, value }) => [key.toString("hex"), value!] as const);
       const left = [...new Map([...pairs, ...writes])].filter(([, value]) => value);
+      const later = left.map(([it]) => it).filter((it) => it > key.toString("hex"));
+      assert.equal(state.nextKey(key, () => {})?.toString("hex"), later.sort().at(0));
+      if (step > 50 && step % 50 > 0) continue;
       const { root } = finish(new Edit(state.parent).applying(changes));
       assert.equal(root, trieInMemory(new Map(left)).root);
     }

@@ -11,7 +11,7 @@ import { sealHeader, ZERO_HASH, type Header } from "../src/core/codec/block.js";
 import { EMPTY } from "../src/core/codec/scale.js";
 import { readConfig } from "../src/node/config.js";
 import { finish, type Share } from "../src/steps.js";
-import { changesIn, Edit, type Writes } from "../src/core/trie/edit.js";
+import { cellsOf, Edit, type Writes } from "../src/core/trie/edit.js";
 import { Trie } from "../src/core/trie/trie.js";
 import { Thread } from "../src/threads/thread.js";
 import { Random } from "./random.js";
@@ -53,7 +53,7 @@ async function start(context: TestContext, seed: number) {
       writes.set(`ee${key.join("")}`, random.below(3) > 0 ? value : null);
     }
     const { root: stateRoot } = finish(
-      new Edit(scene.store.state(parent)).applying(changesIn(writes)),
+      new Edit(scene.store.state(parent)).applying(cellsOf(scene.store.state(parent), writes)),
     );
     const place = { parentHash: parent.hash, number: parent.number + 1, slot: ++slot, rank: 0 };
     const header = sealHeader(
@@ -67,7 +67,7 @@ async function start(context: TestContext, seed: number) {
   }
   function putState(header: Header): void {
     const { parent, writes } = blocks.get(header)!;
-    const update = finish(new Edit(scene.store.state(parent)).applying(changesIn(writes)));
+    const update = finish(new Edit(scene.store.state(parent)).applying(cellsOf(scene.store.state(parent), writes)));
     scene.store.putValid({ header, body: [] }, update);
   }
   let last = net.genesis;

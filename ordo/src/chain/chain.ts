@@ -50,6 +50,8 @@ export function draftOf(built: Built, taken: Body): Draft | Rejected {
 
 export class Chain {
   readonly executing: Thread;
+  /** How many calls of imported blocks did not have to run, since they were rehearsed. */
+  replays = 0;
   private readonly validating: Thread;
   /** What the transactions of recent blocks used. */
   private readonly fuel = new Recent<number>(64);
@@ -92,7 +94,7 @@ export class Chain {
     const parent = this.parentOf(block);
     const encoded = [block.header.bytes, encode(Body, block.body)] as const;
     const base = executing.baseOf(parent);
-    const { verdict, trace } = await executing.run(
+    const { verdict, trace, replays } = await executing.run(
       parent,
       "judge",
       base,
@@ -100,6 +102,7 @@ export class Chain {
       author,
       !!calls,
     );
+    this.replays += replays;
     for (const call of trace ?? []) calls!.push(call);
     return verdict.verdict === "valid" ? validOf(verdict) : verdict;
   }
@@ -117,6 +120,12 @@ export class Chain {
       draft,
       candidates.filter((_, index) => isTaken[index]),
     );
+  }
+
+  /** For a block on that parent that may come. It changes no verdict. */
+  rehearse(parent: Header, transactions: Body): Promise<void> {
+    const { executing } = this;
+    return executing.run(parent, "rehearse", executing.baseOf(parent), encode(Body, transactions));
   }
 
   /** Gives each one's answer, and the time that it took. */

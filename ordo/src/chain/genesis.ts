@@ -6,7 +6,8 @@ import { bytes, checked, prefixed, Reader, struct, wrapped } from "../core/codec
 import { MAX_KEY_BYTES, MAX_VALUE_BYTES } from "../core/sandbox/overlay.js";
 import { Program } from "../core/sandbox/program.js";
 import { finish } from "../steps.js";
-import { Edit, type Change } from "../core/trie/edit.js";
+import { cellOf, Edit } from "../core/trie/edit.js";
+import type { Cell } from "../core/trie/node.js";
 import { emptyTrie, Trie } from "../core/trie/trie.js";
 import type { Database } from "./database.js";
 import type { States } from "./states.js";
@@ -38,16 +39,16 @@ export async function loadState(path: string, header: Header, database: Database
   let last: Buffer | undefined;
   let position = Opening.write(header).length;
   for (let window; (window = windowAt(path, position)).remaining > 0; position += window.offset) {
-    const batch: Change[] = [];
+    const batch: Cell[] = [];
     while (window.remaining > 0 && window.offset < BATCH_BYTES) {
       const { key, value } = Pair.read(window);
       if (last && key.compare(last) <= 0) throw new Error("its keys do not ascend");
-      batch.push({ key: (last = key), value });
+      batch.push(cellOf(state, (last = key), value));
     }
     // The keys ascend, so each batch rewrites only the right edge of the trie so far.
     const { root, address, pages } = finish(new Edit(state).applying(batch));
     states.putPages(pages);
-    state = new Trie(root, address, state.entries);
+    state = new Trie(root, address, state.entries, true);
     await database.keepUp();
   }
   if (state.root !== header.stateRoot) throw new Error("its pairs do not give its state root");

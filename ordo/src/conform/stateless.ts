@@ -88,7 +88,7 @@ export const STATELESS = {
     });
     const writes = state.changes
       .sort((a, b) => a.key.compare(b.key))
-      .map(({ key, value }) => [toHex(key), value && toHex(value)]);
+      .map(({ key, value }) => [toHex(key), value ? toHex(value) : null]);
     return { aborted, fuel, output: toHex(output), writes, host };
   },
 

@@ -4,7 +4,6 @@ import { draftOf, type Order } from "../chain/chain.js";
 import { Body, noteHashes, type Hash } from "../core/codec/block.js";
 import { encode } from "../core/codec/scale.js";
 import type { Draft, Rejected } from "../core/execution/execution.js";
-import type { Address } from "../core/trie/node.js";
 import type { Pool } from "../pool/pool.js";
 import { LAST_PART } from "../pool/selection.js";
 import { sharedMillis } from "../threads/messages.js";
@@ -13,26 +12,20 @@ import type { Thread } from "../threads/thread.js";
 /** The thread holds one such block at a time, so a new one ends the last. */
 export class Builder {
   readonly body: Body = [];
-  readonly hashes: Hash[] = [];
-  /** Of the block's bytes or of its fuel, whichever is more. */
-  partUsed = 0;
-  /** Of its parent's state. */
-  readonly address: Address;
+  private readonly hashes: Hash[] = [];
   private readonly begun: Promise<void>;
 
   constructor(
     private readonly thread: Thread,
-    readonly order: Omit<Order, "rank">,
+    private readonly order: Omit<Order, "rank">,
   ) {
     const { parent, slot, author, draw } = order;
-    const base = thread.baseOf(parent);
-    this.address = base.address;
-    this.begun = thread.run(parent, "begin", base, { slot, author, draw });
+    this.begun = thread.run(parent, "begin", thread.baseOf(parent), { slot, author, draw });
   }
 
   /** Until it holds `most`, or for about so long. */
   async fill(pool: Pick<Pool, "select">, most: number, millis: number): Promise<void> {
-    const selection = pool.select(most, this.body);
+    const selection = pool.select(most);
     let batch = selection.next();
     await this.begun;
     let untilMillis = sharedMillis() + millis - millis / LAST_PART;
@@ -43,20 +36,19 @@ export class Builder {
       );
       const numbers = new Map(batch.map(({ account }, index) => [account, index]));
       const senders = batch.map(({ account }) => numbers.get(account)!);
-      const filled = await this.thread.run(
+      const rules = await this.thread.run(
         this.order.parent,
         "fill",
         candidates,
         senders,
         untilMillis,
       );
-      this.partUsed = filled.partUsed;
-      for (const { hash, transaction } of batch.filter((_, it) => filled.rules[it] === null)) {
+      for (const { hash, transaction } of batch.filter((_, it) => rules[it] === null)) {
         this.body.push(transaction);
         this.hashes.push(hash);
       }
-      if (isLate || filled.rules.length === 0) return;
-      selection.report(batch, filled.rules);
+      if (isLate || rules.length === 0) return;
+      selection.report(batch, rules);
       if (sharedMillis() < untilMillis) continue;
       isLate = true;
       selection.noteTimeIsUp();

@@ -9,8 +9,8 @@ import type { TreeBlock } from "../core/consensus/tree-block.js";
 import type { Blocks } from "./blocks.js";
 import { Builder } from "./builder.js";
 import type { Core } from "./core.js";
-import { EarlyBlock } from "./early-block.js";
 import type { Divergence } from "./records.js";
+import { Rehearsal } from "./rehearsal.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
@@ -49,10 +49,10 @@ export class Executor {
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
-  private readonly early: EarlyBlock;
+  private readonly rehearsal: Rehearsal;
 
   constructor(private readonly node: Host) {
-    this.early = new EarlyBlock(node);
+    this.rehearsal = new Rehearsal(node);
   }
 
   /** The blocks that could be executed now. */
@@ -82,9 +82,10 @@ export class Executor {
   }
 
   private useSpareTime(): void {
-    const beginning = this.early.beginIfDue();
-    if (beginning) this.run(beginning);
-    else if (this.isWarmingDue) this.run(this.warmUp());
+    const { consensus, tree } = this.node;
+    if (this.isWarmingDue) this.run(this.warmUp());
+    // Only a validator's wait delays others, and a third of this work is for nothing.
+    else if (consensus.signers.length > 0) void this.rehearsal.goOn(tree.head.header);
   }
 
   private get isWarmingDue(): boolean {
@@ -217,7 +218,7 @@ export class Executor {
     const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
     const most = mayFill ? Math.ceil(this.mostTransactions()) : 0;
     const order = { parent: parent.header, slot, author: signer.key, draw: this.draws.get(duty) };
-    const builder = this.early.takeFor(duty, most) ?? new Builder(chain.executing, order);
+    const builder = new Builder(chain.executing, order);
     await builder.fill(pool, most, this.fillingMillis);
     const draft = await builder.end(rank);
     if (draft.verdict !== "valid") {

@@ -487,8 +487,8 @@ export class Pool extends EventEmitter<{
   }
 
   /** For a block of at most so many, in X11's order. */
-  select(most: number, begunWith: Body = []): Selection<Entry> {
+  select(most: number): Selection<Entry> {
     const order = new BuildingOrder(this.fronts.snapshot(), after, most);
-    return new Selection(order, most, new Set(begunWith), (entry) => this.reconsider(entry));
+    return new Selection(order, most, (entry) => this.reconsider(entry));
   }
 }

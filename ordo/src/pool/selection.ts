@@ -21,20 +21,17 @@ export interface Candidate extends Ready {
 
 export class Selection<T extends Candidate> {
   /** With those that are being tried. */
-  private taken: number;
+  private taken = 0;
   private staleReports = 0;
   /** The senders of those that were left out. */
   private readonly passedOver = new Set<object>();
 
-  /** The block may hold `most`, and has `begun` with some. */
+  /** The block may hold `most`. */
   constructor(
     private readonly order: BuildingOrder<T>,
     private most: number,
-    private readonly begun: ReadonlySet<Transaction>,
     private readonly noteRefused: (candidate: T) => void,
-  ) {
-    this.taken = begun.size;
-  }
+  ) {}
 
   /** Each counts as taken, until `report` says otherwise. None are left if it gives none. */
   next(count = Infinity): T[] {
@@ -50,7 +47,6 @@ export class Selection<T extends Candidate> {
       const candidate = order.choose(isPassedOver);
       if (!candidate) break;
       order.noteTaken();
-      if (this.begun.has(candidate.transaction)) continue;
       batch.push(candidate);
       bytes += candidate.transaction.length;
       this.taken++;

@@ -1,11 +1,13 @@
 /** What a thread can be asked to do. Each job is a function of a stored state, and writes nothing. */
 
 import type { Stored } from "../chain/states.js";
-import { Header, Transaction, type Key } from "../core/codec/block.js";
+import { isSame } from "../core/bytes.js";
+import { Header, Transaction, ZERO_HASH, type Key } from "../core/codec/block.js";
 import { decode, fromHex, vec } from "../core/codec/scale.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
 import type { TracedCall, Valid } from "../core/execution/execution.js";
+import { Recordings } from "../core/execution/recordings.js";
 import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
 import { askToValidate, validationIn } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
@@ -27,6 +29,8 @@ export class Jobs {
   private readonly tries = new Recent<Trie>(4);
   /** The block that this node is authoring. */
   private open?: Execution;
+  /** A guess at the next block, whose calls are recorded. */
+  private rehearsal?: { base: Base; execution: Execution };
   private marks?: Marks;
   private walk?: Steps<void>;
 
@@ -34,6 +38,7 @@ export class Jobs {
     private readonly setup: Setup,
     private readonly entries: Entries,
     private readonly cache: (pages: Update["pages"]) => void,
+    private readonly isAwaited: () => boolean,
   ) {
     this.genesis = headerIn(setup.genesis);
     this.substitutes = readSubstitutes(setup.substitutes, fromHex);
@@ -43,21 +48,23 @@ export class Jobs {
   judge(base: Base, headerBytes: Uint8Array, body: Uint8Array, author: Key, isTraced: boolean) {
     const block = { header: headerIn(headerBytes), body: bodyIn(body) };
     const { slot, draw } = block.header;
-    const run = (more: Partial<Setting>) =>
-      finish(
-        new Execution({ ...this.setting(base, { slot, author, draw }), ...more }).checking(block),
-      );
+    const authorship = { slot, author, draw };
+    const run = (setting: Setting) => finish(new Execution(setting).checking(block));
     const trace: TracedCall[] | undefined = isTraced ? [] : undefined;
     const assumed: Assumption[] = [];
-    let verdict = run(trace ? { trace } : { assumed });
-    if (!assumed.every(({ isValid }) => isValid)) verdict = run({});
-    return { verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict, trace };
+    const setting = trace
+      ? { ...this.setting(base, authorship), trace }
+      : { ...this.rehearsedSetting(base, authorship), assumed };
+    let verdict = run(setting);
+    if (!assumed.every(({ isValid }) => isValid)) verdict = run(this.setting(base, authorship));
+    const replays = setting.recordings?.replays ?? 0;
+    return { verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict, trace, replays };
   }
 
   /** X5, with all its candidates at once. */
   build(base: Base, authorship: Authorship, rank: number, candidateBytes: Uint8Array) {
     const candidates = bodyIn(candidateBytes);
-    const draft = finish(new Execution(this.setting(base, authorship)).building(rank, candidates));
+    const draft = finish(new Execution(this.rehearsedSetting(base, authorship)).building(rank, candidates));
     const taken = new Set(draft.verdict === "valid" ? draft.body : []);
     return { draft: this.drafted(draft), isTaken: candidates.map((it) => taken.has(it)) };
   }
@@ -65,7 +72,7 @@ export class Jobs {
   /** X5 in parts: this, `fill` any number of times, and `end`. It gives up any earlier block. */
   begin(base: Base, authorship: Authorship): void {
     this.open = undefined;
-    const open = new Execution(this.setting(base, authorship));
+    const open = new Execution(this.rehearsedSetting(base, authorship));
     finish(open.filling([]));
     this.open = open;
   }
@@ -86,13 +93,42 @@ export class Jobs {
       }
     }
     finish(this.open!.filling(trying()));
-    return { rules, partUsed: this.open!.partUsed };
+    return rules;
   }
 
   end(rank: number) {
     const open = this.open!;
     this.open = undefined;
     return this.drafted(finish(open.building(rank, [])));
+  }
+
+  /** Runs them after those that it was last given for that parent, until another job comes. */
+  rehearse(base: Base, transactions: Uint8Array): void {
+    if (!this.isRehearsing(base)) {
+      const { slot, seed } = headerIn(base.header);
+      const draw = seed && { secret: ZERO_HASH, commitment: ZERO_HASH };
+      const setting = this.setting(base, { slot: slot + 1, author: ZERO_HASH, draw });
+      const execution = new Execution({ ...setting, recordings: new Recordings() });
+      this.rehearsal = { base, execution };
+    }
+    for (const _ of this.rehearsal!.execution.filling(bodyIn(transactions))) {
+      if (this.isAwaited()) return;
+    }
+  }
+
+  private isRehearsing({ header, address }: Base): boolean {
+    const base = this.rehearsal?.base;
+    return base?.address === address && isSame(base.header, header);
+  }
+
+  /** The first block on that parent takes over the rehearsal's overlay, without its writes. */
+  private rehearsedSetting(base: Base, authorship: Authorship): Setting {
+    if (!this.isRehearsing(base)) return this.setting(base, authorship);
+    const { setting } = this.rehearsal!.execution;
+    this.rehearsal = undefined;
+    setting.state.undoTo(0);
+    setting.recordings!.close();
+    return { ...setting, draw: undefined, ...authorship };
   }
 
   /** X7, with the time that each took. */

@@ -9,6 +9,8 @@ export interface Setup {
   genesis: Uint8Array;
   folder: string;
   lastPage: BigInt64Array;
+  /** Holds how many jobs have been sent, and not begun. */
+  queued: Int32Array;
   /** As `readSubstitutes` takes them, with the code in hex. */
   substitutes: unknown[];
   cachedPages: number;

@@ -46,9 +46,10 @@ function lacking(what: string): never {
 }
 
 const cache = new PageCache(setup.cachedPages, setup.lastPage, get);
-const jobs = new Jobs(setup, cache.entries(lacking), (pages) => cache.add(pages));
+const jobs = new Jobs(setup, cache.entries(lacking), (pages) => cache.add(pages), () => Atomics.load(setup.queued, 0) > 0);
 
 function answer(request: Request): Reply {
+  Atomics.sub(setup.queued, 0, 1);
   const earlier = unwritten;
   unwritten = new Map();
   for (const [first, packed] of request.unwritten) {

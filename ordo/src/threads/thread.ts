@@ -22,6 +22,7 @@ export function unpacked(packed: Packed): Update["pages"] {
 
 export class Thread {
   private worker?: Worker;
+  private readonly queued = new Int32Array(new SharedArrayBuffer(4));
   private readonly waiting: ((reply: Reply) => void)[] = [];
   /** The first numbers of the unwritten pages that it holds. */
   private sent = new Set<number>();
@@ -30,7 +31,7 @@ export class Thread {
 
   constructor(
     private readonly store: ChainStore,
-    private readonly setup: Omit<Setup, "genesis" | "folder" | "lastPage">,
+    private readonly setup: Omit<Setup, "genesis" | "folder" | "lastPage" | "queued">,
   ) {}
 
   /** Otherwise its first job does. */
@@ -38,7 +39,7 @@ export class Thread {
     if (this.worker) return this.worker;
     const { database, genesis, states } = this.store;
     const shared = { genesis: genesis.bytes, folder: database.folder, lastPage: states.counter };
-    const workerData: Setup = { ...this.setup, ...shared };
+    const workerData: Setup = { ...this.setup, ...shared, queued: this.queued };
     const worker = new Worker(new URL("./main.js", import.meta.url), { workerData });
     worker.on("message", (reply: Reply) => {
       this.waiting.shift()?.(reply);
@@ -69,6 +70,7 @@ export class Thread {
   private ask(request: Request): Promise<Reply> {
     const worker = this.start();
     worker.ref();
+    Atomics.add(this.queued, 0, 1);
     worker.postMessage(request);
     return new Promise((resolve) => this.waiting.push(resolve));
   }

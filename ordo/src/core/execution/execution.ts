@@ -21,6 +21,7 @@ import { CODE, type Overlay } from "../sandbox/overlay.js";
 import { Program, type Outcome } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { Edit, type Update } from "../trie/edit.js";
+import type { Recordings } from "./recordings.js";
 import { encodeReceipts, type Receipt } from "./receipts.js";
 
 export const MAX_TRANSACTION_BYTES = 278_528;
@@ -95,6 +96,8 @@ export interface Setting {
   state: Overlay;
   trace?: TracedCall[];
   assumed?: Assumption[];
+  /** Made with that program, on that overlay. */
+  recordings?: Recordings;
 }
 
 /** The `Context` of a child of `parent`. */
@@ -208,12 +211,6 @@ export class Execution {
     return undefined;
   }
 
-  /** Of the block's bytes or of its fuel, whichever is more. */
-  get partUsed(): number {
-    const { maxBodyBytes, blockFuel } = this.params;
-    return Math.max(byteLength(this.body ?? []) / maxBodyBytes, this.fuelUsed / blockFuel);
-  }
-
   private begin(): Rejected | undefined {
     const draw = this.setting.draw ? [encode(Draw, this.setting.draw)] : [];
     const input = Buffer.concat([this.context, encode(Authorship, this.setting), ...draw]);
@@ -310,20 +307,14 @@ export class Execution {
   }
 
   call(entry: string, input: Buffer, fuel: number): Outcome {
-    const { program, state, trace, assumed } = this.setting;
+    const { program, state, trace, assumed, recordings } = this.setting;
     const isDispatch = entry === "Tessera_dispatch";
+    const isOfTransaction = isDispatch || entry === "Tessera_admit";
     const maxOutputBytes = isDispatch ? MAX_DISPATCH_OUTPUT_BYTES : undefined;
     const host = trace && [];
-    const outcome = program.call({
-      entry,
-      input,
-      fuel,
-      state,
-      maxOutputBytes,
-      trace: host,
-      assumed,
-    });
-    const transaction = isDispatch || entry === "Tessera_admit" ? this.receipts.length : null;
+    const call = { entry, input, fuel, state, maxOutputBytes, trace: host, assumed, accesses: undefined };
+    const outcome = recordings && isOfTransaction ? recordings.call(program, call) : program.call(call);
+    const transaction = isOfTransaction ? this.receipts.length : null;
     trace?.push({ entry, transaction, aborted: outcome.aborted, fuel: outcome.fuel, host: host! });
     return outcome;
   }

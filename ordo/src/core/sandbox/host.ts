@@ -57,6 +57,13 @@ function cellFor(machine: Machine, key: Uint8Array, fuel: number): Cell {
   return machine.state.cell(key);
 }
 
+/** H5 */
+function payToWrite(machine: Machine, cell: Cell, value: Buffer | null): void {
+  const toll = machine.state.writeToll(cell);
+  machine.charge(machine.state.depthToll(cell) + toll);
+  machine.accesses?.push({ kind: "write", cell, value, toll });
+}
+
 export const HOST_FUNCTIONS: HostFunctions = {
   ext_allocator_malloc_version_1(machine, size: number) {
     machine.charge(50);
@@ -76,6 +83,7 @@ export const HOST_FUNCTIONS: HostFunctions = {
     // Before the toll, since a witness holds the value even if the toll aborts the call (X8).
     const value = machine.state.get(cell);
     machine.charge(machine.state.depthToll(cell) + 10 * (value?.length ?? 0));
+    machine.accesses?.push({ kind: "read", cell, value: cell.value, toll: 0 });
     return machine.placeOptional(value);
   },
 
@@ -87,8 +95,8 @@ export const HOST_FUNCTIONS: HostFunctions = {
     const isCode = isSame(key, CODE) || isSame(key, NEXT_CODE);
     const fuel = 100_000 + 50 * key.length + (isCode ? 250 : 50) * given.length;
     const cell = cellFor(machine, key, fuel);
-    machine.charge(machine.state.depthToll(cell) + machine.state.writeToll(cell));
     const value = copyOf(given);
+    payToWrite(machine, cell, value);
     if (isCode && flawIn(value)) throw new Abort();
     machine.state.write(cell, value);
   },
@@ -96,7 +104,7 @@ export const HOST_FUNCTIONS: HostFunctions = {
   ext_storage_clear_version_1(machine, keySpan: bigint) {
     const key = machine.key(keySpan);
     const cell = cellFor(machine, key, 100_000 + 50 * key.length);
-    machine.charge(machine.state.depthToll(cell) + machine.state.writeToll(cell));
+    payToWrite(machine, cell, null);
     if (isSame(key, CODE)) throw new Abort();
     machine.state.write(cell, null);
   },
@@ -105,6 +113,7 @@ export const HOST_FUNCTIONS: HostFunctions = {
     const key = machine.key(keySpan);
     const after = cellFor(machine, key, 50_000 + 10 * key.length);
     machine.charge(machine.state.depthToll(after));
+    machine.accesses?.push({ kind: "search", cell: after, value: undefined, toll: 0 });
     const next = machine.state.nextKey(after.key, (fuel) => machine.charge(fuel));
     return machine.placeOptional(next ?? null);
   },

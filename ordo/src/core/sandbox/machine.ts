@@ -2,6 +2,7 @@
 
 import { copyOf } from "../bytes.js";
 import { byteLength, compactLength, EMPTY, toHex, writeCompact, type Hex } from "../codec/scale.js";
+import type { Cell } from "../trie/node.js";
 import type { Controls } from "./meter.js";
 import { PAGE_BYTES, type HostName, type Module } from "./module.js";
 import { MAX_KEY_BYTES, type Overlay } from "./overlay.js";
@@ -19,6 +20,14 @@ export interface HostCall {
 
 export type Assumption = { readonly isValid: boolean };
 
+/** One use of the state. A read has what the block had written there, if anything. */
+export interface Access {
+  kind: "read" | "write" | "search";
+  cell: Cell;
+  value: Cell["value"];
+  toll: number;
+}
+
 export interface Call {
   entry: string;
   input: Buffer;
@@ -30,6 +39,8 @@ export interface Call {
   trace?: HostCall[];
   /** With this, a signature that is still being checked counts as valid, and is listed here. */
   assumed?: Assumption[];
+  /** Where to note what it reads and writes, with the write tolls. */
+  accesses?: Access[];
 }
 
 /** Splits and joins spans without BigInt arithmetic. Ordo needs a little-endian processor. */
@@ -105,6 +116,10 @@ export class Machine {
   /** Nothing if the call allows none. */
   get assumed(): Assumption[] | undefined {
     return this.call.assumed;
+  }
+
+  get accesses(): Access[] | undefined {
+    return this.call.accesses;
   }
 
   charge(fuel: number): void {

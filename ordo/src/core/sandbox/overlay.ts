@@ -2,7 +2,6 @@
 
 import btree from "sorted-btree";
 import { compareBytes, copyOf } from "../bytes.js";
-import type { Change } from "../trie/edit.js";
 import { countBits, toBinary, type Binary, type Cell, type Node } from "../trie/node.js";
 import { Trie } from "../trie/trie.js";
 
@@ -28,7 +27,7 @@ export class Overlay {
   private readonly newcomers = new Map<Binary, Cell>();
   /** With how many nodes each write was the first to touch. */
   private readonly journal: { cell: Cell; before: Cell["value"]; touched: number }[] = [];
-  /** The keys that are set, in order, once a program has often asked for a next key. */
+  /** The newcomers that are set, in order, once a program has often asked for a next key. */
   private present?: btree.default<Buffer>;
   private searchedKeys = 0;
 
@@ -60,10 +59,10 @@ export class Overlay {
     this.change(cell, value);
   }
 
-  /** The last write to each key, in the order of the first. */
-  get changes(): Change[] {
+  /** The cells that have been written, in the order of their first writes. */
+  get changes(): Cell[] {
     const firsts = this.journal.filter(({ before }) => before === undefined);
-    return firsts.map(({ cell }) => cell as Change);
+    return firsts.map(({ cell }) => cell);
   }
 
   checkpoint(): number {
@@ -107,10 +106,11 @@ export class Overlay {
     return written;
   }
 
+  /** Of the keys that the parent lacks. */
   firstSetAfter(after: Buffer): Buffer | undefined {
-    if ((this.searchedKeys += this.journal.length) < MAX_SEARCHED_KEYS) {
+    if ((this.searchedKeys += this.newcomers.size) < MAX_SEARCHED_KEYS) {
       let first: Buffer | undefined;
-      for (const { cell } of this.journal) {
+      for (const cell of this.newcomers.values()) {
         if (!cell.value || compareBytes(cell.key, after) <= 0) continue;
         if (!first || compareBytes(cell.key, first) < 0) first = cell.key;
       }
@@ -118,14 +118,15 @@ export class Overlay {
     }
     if (!this.present) {
       this.present = new btree.default<Buffer>(undefined, Buffer.compare);
-      for (const { key, value } of this.changes) if (value) this.present.set(key, undefined);
+      for (const { key, value } of this.newcomers.values()) if (value) this.present.set(key, undefined);
     }
     return this.present.nextHigherKey(after);
   }
 
   private change(cell: Cell, value: Cell["value"]): void {
-    if (value) this.present?.set(cell.key, undefined);
-    else this.present?.delete(cell.key);
     cell.value = value;
+    if (!this.present || cell.isOld) return;
+    if (value) this.present.set(cell.key, undefined);
+    else this.present.delete(cell.key);
   }
 }

@@ -1,4 +1,4 @@
-/** Writing a state: one walk takes all writes down, and stores the changed nodes on its way back (T4). */
+/** Writing a state: the writes are made in copies of the nodes on their paths, which are then stored (T4). */
 
 import type { Hash } from "../codec/block.js";
 import { copyBytes, write24 } from "../bytes.js";
@@ -7,7 +7,7 @@ import { hashInto } from "../crypto.js";
 import { finish, type Steps } from "../steps.js";
 import { countShared, nibbleAt, nibblesOf, type Nibbles } from "./nibbles.js";
 import { ADDRESS_BYTES, countBits, HASH_BYTES, KINDS, layout, NO_ADDRESS } from "./node.js";
-import { Node, type Address } from "./node.js";
+import { Node, type Address, type Cell } from "./node.js";
 import { PageWriter } from "./pages.js";
 import { EMPTY_ROOT, emptyTrie, entriesInMemory, Trie } from "./trie.js";
 
@@ -15,12 +15,17 @@ const NODES_PER_STEP = 64;
 /** Of a node with all its children and their addresses, apart from its partial key. */
 const MAX_NODE_BYTES = 1024;
 
-/** The last write to a key, with null for a clear. */
-export type Change = { readonly key: Buffer; readonly value: Buffer | null };
+/** The last write to each key, with null for a clear. */
 export type Writes = Map<Nibbles, Buffer | null>;
 
-export const changesIn = (writes: Writes): Change[] =>
-  Array.from(writes, ([key, value]) => ({ key: Buffer.from(key, "hex"), value }));
+/** For `applying`, on that state. */
+export function cellOf(base: Trie, key: Buffer, value: Buffer | null): Cell {
+  const last = base.lastOnPath(key);
+  return { key, last, isOld: !!last?.holds(key), value };
+}
+
+export const cellsOf = (base: Trie, writes: Writes): Cell[] =>
+  Array.from(writes, ([key, value]) => cellOf(base, Buffer.from(key, "hex"), value));
 
 /** A new state, and the pages that it adds to those of the state at `baseAddress`. */
 export interface Update {
@@ -50,63 +55,53 @@ export interface Edited {
 export class Edit {
   private readonly pages: PageWriter;
   private scratch = Buffer.allocUnsafe(2 * MAX_NODE_BYTES);
+  private top: Edited | undefined;
   private visits = 0;
   private readonly addresses = Buffer.alloc(17 * ADDRESS_BYTES);
 
   constructor(private readonly base: Trie) {
     this.pages = new PageWriter(base.entries);
+    this.top = base.top && copy(base.top);
   }
 
-  *applying(all: Change[]): Steps<Update> {
-    const changes: Change[] = [];
-    for (const change of all) {
-      if (change.value || this.base.find(change.key)) changes.push(change);
-      if (!change.value) yield;
+  /** No two cells have the same key. */
+  *applying(cells: Cell[]): Steps<Update> {
+    // Every path is opened before any is split.
+    const newcomers: [Cell, Edited | undefined][] = [];
+    for (const cell of cells) {
+      const { key, last, isOld, value } = cell;
+      if (isOld) this.opened(last!, key).value = value ?? undefined;
+      else if (value) newcomers.push([cell, last && this.opened(last, key)]);
     }
-    let top = this.base.top && copy(this.base.top);
-    if (changes.length > 0) top = yield* this.changing(top, changes, 0);
+    for (const [{ key, last, value }, node] of newcomers) {
+      this.top ??= edited(key, 0, 2 * key.length);
+      insert(node ?? this.top, key, last?.keyAt ?? 0, value!);
+      if (++this.visits % NODES_PER_STEP === 0) yield;
+    }
+    const top = this.top && (yield* this.settling(this.top));
     if (top) this.store(top, true);
     const [root, address] = top ? [toHex(top.reference), top.address] : [EMPTY_ROOT, NO_ADDRESS];
     return { root, address, baseAddress: this.base.address, pages: this.pages.close() };
   }
 
-  private open({ bitmap, children, base }: Edited, nibble: number): Edited | undefined {
-    if (!(bitmap & (1 << nibble))) return undefined;
-    return children?.[nibble] ?? copy(this.base.child(base!, nibble));
+  /** The copy of a node on the path to that key. */
+  private opened(node: Node, key: Buffer): Edited {
+    if (!node.above) return this.top!;
+    const above = this.opened(node.above, key);
+    const nibble = nibbleAt(key, node.keyAt - 1);
+    return above.children?.[nibble] ?? setChild(above, nibble, copy(node))!;
   }
 
   /**
-   * Makes all the changes at and below a node, whose partial key begins at `at`. The result is not
-   * stored yet, since its parent may merge with it. A branch is merged only if it must be: a witness
-   * holds no more (X8).
+   * Removes and merges what T1 does not allow, at and below a node. The result is not stored yet,
+   * since its parent may merge with it. A branch is merged only if it must be: a witness holds no
+   * more (X8).
    */
-  private *changing(
-    node: Edited | undefined,
-    changes: Change[],
-    at: number,
-  ): Steps<Edited | undefined> {
-    if (!node) {
-      const { key } = changes[0];
-      node = edited(key, at, 2 * key.length - at);
-    }
-    for (let index = 0; index < changes.length && node.partialLength > 0; index++) {
-      const shared = countShared(node, changes[index].key, at);
-      if (shared < node.partialLength) node = split(node, shared);
-    }
-    at += node.partialLength;
-    let below: Change[][] | undefined;
-    for (const change of changes) {
-      if (2 * change.key.length === at) {
-        node.value = change.value ?? undefined;
-        continue;
-      }
-      const nibble = nibbleAt(change.key, at);
-      below ??= new Array(16);
-      if (!below[nibble]?.push(change)) below[nibble] = [change];
-    }
-    for (let nibble = 0; below && nibble < 16; nibble++) {
-      if (!below[nibble]) continue;
-      setChild(node, nibble, yield* this.changing(this.open(node, nibble), below[nibble], at + 1));
+  private *settling(node: Edited): Steps<Edited | undefined> {
+    for (let rest = node.changed; rest > 0; rest &= rest - 1) {
+      const nibble = 31 - Math.clz32(rest & -rest);
+      const child = node.children![nibble]!;
+      if (child.bitmap || !child.value) setChild(node, nibble, yield* this.settling(child));
     }
     if (++this.visits % NODES_PER_STEP === 0) yield;
     const children = countBits(node.bitmap);
@@ -125,7 +120,7 @@ export class Edit {
   /** A branch with no value and one child becomes part of that child's partial key (T1). */
   merge(branch: Edited): Edited {
     const nibble = 31 - Math.clz32(branch.bitmap);
-    const child = this.open(branch, nibble)!;
+    const child = branch.children?.[nibble] ?? copy(this.base.child(branch.base!, nibble));
     const partial = nibblesOf(branch) + nibble.toString(16) + nibblesOf(child);
     const source = Buffer.from(partial + "0", "hex");
     return { ...child, source, partialAt: 0, partialLength: partial.length };
@@ -242,24 +237,37 @@ function edited(source: Buffer, partialAt: number, partialLength: number, base?:
 
 const copy = (node: Node) => edited(node.source, node.partialAt, node.partialLength, node);
 
-function setChild(node: Edited, nibble: number, child: Edited | undefined): void {
+function setChild(node: Edited, nibble: number, child: Edited | undefined) {
   (node.children ??= new Array(16))[nibble] = child;
   node.changed |= 1 << nibble;
   node.bitmap = child ? node.bitmap | (1 << nibble) : node.bitmap & ~(1 << nibble);
+  return child;
 }
 
-/** Puts a branch above `node`, which takes the first `shared` nibbles of its partial key. */
-function split(node: Edited, shared: number): Edited {
-  const branch = edited(node.source, node.partialAt, shared);
-  setChild(branch, nibbleAt(node.source, node.partialAt + shared), node);
-  node.partialAt += shared + 1;
-  node.partialLength -= shared + 1;
-  return branch;
+/** Sets a key that ends at or below a node, whose partial key begins at the nibble `at`. */
+function insert(node: Edited, key: Buffer, at: number, value: Buffer): void {
+  for (;;) {
+    const shared = countShared(node, key, at);
+    if (shared < node.partialLength) split(node, shared);
+    at += shared;
+    if (at === 2 * key.length) return void (node.value = value);
+    const nibble = nibbleAt(key, at++);
+    node = node.children?.[nibble] ?? setChild(node, nibble, edited(key, at, 2 * key.length - at))!;
+  }
+}
+
+/** Makes it a branch with the first `shared` nibbles of its partial key, above what it was. */
+function split(node: Edited, shared: number): void {
+  const { source, partialAt, partialLength } = node;
+  const rest = { ...node, partialAt: partialAt + shared + 1, partialLength: partialLength - shared - 1 };
+  Object.assign(node, edited(source, partialAt, shared));
+  setChild(node, nibbleAt(source, partialAt + shared), rest);
 }
 
 export function trieInMemory(pairs: Writes): Trie {
   const entries = entriesInMemory();
-  const { root, address, pages } = finish(new Edit(emptyTrie(entries)).applying(changesIn(pairs)));
+  const empty = emptyTrie(entries);
+  const { root, address, pages } = finish(new Edit(empty).applying(cellsOf(empty, pairs)));
   for (const page of pages) entries.pages.set(...page);
   return new Trie(root, address, entries);
 }

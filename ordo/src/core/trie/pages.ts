@@ -67,7 +67,9 @@ export class PageWriter {
     }
     const offset = this.length;
     write24(this.page, offset, entryBytes);
-    this.length = copyBytes(source, 0, bytes, this.page, offset + LENGTH_BYTES);
+    if (bytes === source.length) this.page.set(source, offset + LENGTH_BYTES);
+    else copyBytes(source, 0, bytes, this.page, offset + LENGTH_BYTES);
+    this.length += LENGTH_BYTES + bytes;
     return this.number * OFFSETS + offset;
   }
 
