@@ -3,6 +3,7 @@ declare module "sodium-native" {
   /** Writes to its first argument. */
   export type Operation = (result: Uint8Array, ...operands: Uint8Array[]) => void;
   const sodium: {
+    crypto_hash_sha512: Operation;
     crypto_core_ed25519_add: Operation;
     crypto_core_ed25519_sub: Operation;
     crypto_core_ed25519_scalar_reduce: Operation;

@@ -67,7 +67,9 @@ async function start(context: TestContext, seed: number) {
   }
   function putState(header: Header): void {
     const { parent, writes } = blocks.get(header)!;
-    const update = finish(new Edit(scene.store.state(parent)).applying(cellsOf(scene.store.state(parent), writes)));
+    const update = finish(
+      new Edit(scene.store.state(parent)).applying(cellsOf(scene.store.state(parent), writes)),
+    );
     scene.store.putValid({ header, body: [] }, update);
   }
   let last = net.genesis;

@@ -20,8 +20,12 @@ function difference(expected: unknown, actual: any, path: string): string | unde
     .find(Boolean);
 }
 
-/** One line for each vector that fails. */
-export async function replay(file: string, ...options: string[]): Promise<string[]> {
+/** One line for each vector that fails, as far as the first failure whose line starts with `last`. */
+export async function replay(
+  file: string,
+  options: string[] = [],
+  last?: string,
+): Promise<string[]> {
   const target = new TargetProcess(...options);
   const failures = [];
   for (const line of stored(file).trimEnd().split("\n")) {
@@ -29,6 +33,7 @@ export async function replay(file: string, ...options: string[]): Promise<string
     const answer = await target.ask(request);
     const problem = answer.error && !expect.error ? answer.error : difference(expect, answer, "");
     if (problem) failures.push(`${name}: ${problem}`);
+    if (last && failures.at(-1)?.startsWith(last)) break;
   }
   await target.end();
   return failures;

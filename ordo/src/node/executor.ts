@@ -84,8 +84,22 @@ export class Executor {
   private useSpareTime(): void {
     const { consensus, tree } = this.node;
     if (this.isWarmingDue) this.run(this.warmUp());
-    // Only a validator's wait delays others, and a third of this work is for nothing.
-    else if (consensus.signers.length > 0) void this.rehearsal.goOn(tree.head.header);
+    // Some of this work is for nothing, and only a validator's wait delays others.
+    else if (consensus.signers.length > 0 && !this.isBlockOnItsWay) {
+      void this.rehearsal.goOn(tree.head.header);
+    }
+  }
+
+  /** What is pooled from now on is too late for it. */
+  private get isBlockOnItsWay(): boolean {
+    const { clock, slots, tree } = this.node.consensus;
+    const { millisIntoSlot, slot } = clock;
+    const flightMillis = Math.min(slots.T, slots.millis / 2);
+    return (
+      tree.head.header.slot < slot &&
+      millisIntoSlot > flightMillis / 8 &&
+      millisIntoSlot < flightMillis
+    );
   }
 
   private get isWarmingDue(): boolean {

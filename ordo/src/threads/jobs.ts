@@ -17,8 +17,8 @@ import { finish, type Steps } from "../core/steps.js";
 import type { Update } from "../core/trie/edit.js";
 import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
-import { asBuffer, pack, sharedMillis } from "./messages.js";
-import type { Authorship, Base, Setup } from "./messages.js";
+import { asBuffer, sharedMillis } from "./messages.js";
+import type { Authorship, Base, Packed, Setup } from "./messages.js";
 
 const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
 const bodyIn = (bytes: Uint8Array) => decode(vec(Transaction), asBuffer(bytes));
@@ -37,7 +37,7 @@ export class Jobs {
   constructor(
     private readonly setup: Setup,
     private readonly entries: Entries,
-    private readonly cache: (pages: Update["pages"]) => void,
+    private readonly handOver: (pages: Update["pages"]) => Packed,
     private readonly isAwaited: () => boolean,
   ) {
     this.genesis = headerIn(setup.genesis);
@@ -58,13 +58,19 @@ export class Jobs {
     let verdict = run(setting);
     if (!assumed.every(({ isValid }) => isValid)) verdict = run(this.setting(base, authorship));
     const replays = setting.recordings?.replays ?? 0;
-    return { verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict, trace, replays };
+    return {
+      verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict,
+      trace,
+      replays,
+    };
   }
 
   /** X5, with all its candidates at once. */
   build(base: Base, authorship: Authorship, rank: number, candidateBytes: Uint8Array) {
     const candidates = bodyIn(candidateBytes);
-    const draft = finish(new Execution(this.rehearsedSetting(base, authorship)).building(rank, candidates));
+    const draft = finish(
+      new Execution(this.rehearsedSetting(base, authorship)).building(rank, candidates),
+    );
     const taken = new Set(draft.verdict === "valid" ? draft.body : []);
     return { draft: this.drafted(draft), isTaken: candidates.map((it) => taken.has(it)) };
   }
@@ -183,8 +189,11 @@ export class Jobs {
   }
 
   private packed({ pages, receipts, ...rest }: Valid) {
-    this.cache(pages);
-    return { ...rest, pages: pack(pages), receipts: this.setup.givesReceipts ? receipts : [] };
+    return {
+      ...rest,
+      pages: this.handOver(pages),
+      receipts: this.setup.givesReceipts ? receipts : [],
+    };
   }
 
   /** The node has the transactions, and needs only their count. */

@@ -24,7 +24,7 @@ export interface Setup {
 export type Base = { header: Uint8Array; address: Address };
 export type Authorship = { slot: number; author: Key; draw?: Draw };
 
-export type Packed = { numbers: number[]; lengths: number[]; bytes: Uint8Array };
+export type Packed = { numbers: number[]; lengths: number[]; bytes: Uint8Array<ArrayBuffer> };
 
 export interface Request {
   job: string;
@@ -33,9 +33,12 @@ export interface Request {
   unwritten: Map<number, Packed | undefined>;
 }
 
-/** A job ends with one of these. Only the node can tell why a part of a state is `lacking`. */
+/**
+ * A job ends with one of these. The thread holds the pages that it has `made`, by their first number,
+ * as if they had been sent to it. Only the node can tell why a part of a state is `lacking`.
+ */
 export type Reply =
-  { output: unknown } | { lacking: string } | { unread: Error } | { failure: Error };
+  { output: unknown; made?: number } | { lacking: string } | { unread: Error } | { failure: Error };
 
 /** A buffer arrives as a bare array. */
 export const asBuffer = (it: Uint8Array) => Buffer.from(it.buffer, it.byteOffset, it.length);

@@ -20,12 +20,17 @@ export function unpacked(packed: Packed): Update["pages"] {
   return pages;
 }
 
+/** With that, the costliest block is in time on a thirtieth of a core. */
+const [LEAST_PATIENCE_SECONDS, SECONDS_PER_FUEL] = [30, 30e-9];
+
 export class Thread {
   private worker?: Worker;
   private readonly queued = new Int32Array(new SharedArrayBuffer(4));
   private readonly waiting: ((reply: Reply) => void)[] = [];
   /** The first numbers of the unwritten pages that it holds. */
   private sent = new Set<number>();
+  /** For its oldest job. They are counted, so that a pause of the whole process is not. */
+  private waitedSeconds = 0;
   /** Once it has ended, every job fails with this. */
   private end?: Reply;
 
@@ -43,10 +48,18 @@ export class Thread {
     const worker = new Worker(new URL("./main.js", import.meta.url), { workerData });
     worker.on("message", (reply: Reply) => {
       this.waiting.shift()?.(reply);
-      if (this.waiting.length === 0 && !this.end) worker.unref();
+      this.waitedSeconds = 0;
+      if (this.waiting.length > 0) return;
+      if (!this.end) worker.unref();
+      // Otherwise a job that is on its way will have it forget them.
+      if ("made" in reply && reply.made) this.sent.add(reply.made);
     });
-    worker.on("error", (error) => this.fail(error.stack ?? `${error}`));
-    worker.on("exit", (code) => this.fail(`it ended with code ${code}`));
+    worker.on("error", (error) => this.fail(`has died: ${error.stack ?? error}`));
+    const watch = setInterval(() => this.noteSecond(worker), 1000).unref();
+    worker.on("exit", (code) => {
+      clearInterval(watch);
+      this.fail(`has died: it ended with code ${code}`);
+    });
     worker.unref();
     database.readers.add(this);
     return (this.worker = worker);
@@ -85,8 +98,16 @@ export class Thread {
     return unwritten;
   }
 
-  private fail(why: string): void {
-    this.end ??= { failure: new LocalFault(`a thread that runs programs has died: ${why}`) };
+  private noteSecond(worker: Worker): void {
+    const { blockFuel, beginFuel, endFuel } = this.store.params;
+    const patience = LEAST_PATIENCE_SECONDS + SECONDS_PER_FUEL * (beginFuel + blockFuel + endFuel);
+    if (this.waiting.length === 0 || ++this.waitedSeconds < patience) return;
+    this.fail(`hangs: it has not answered for ${this.waitedSeconds} s`);
+    void worker.terminate();
+  }
+
+  private fail(what: string): void {
+    this.end ??= { failure: new LocalFault(`a thread that runs programs ${what}`) };
     for (const resolve of this.waiting.splice(0)) resolve(this.end);
   }
 

@@ -312,8 +312,18 @@ export class Execution {
     const isOfTransaction = isDispatch || entry === "Tessera_admit";
     const maxOutputBytes = isDispatch ? MAX_DISPATCH_OUTPUT_BYTES : undefined;
     const host = trace && [];
-    const call = { entry, input, fuel, state, maxOutputBytes, trace: host, assumed, accesses: undefined };
-    const outcome = recordings && isOfTransaction ? recordings.call(program, call) : program.call(call);
+    const call = {
+      entry,
+      input,
+      fuel,
+      state,
+      maxOutputBytes,
+      trace: host,
+      assumed,
+      accesses: undefined,
+    };
+    const outcome =
+      recordings && isOfTransaction ? recordings.call(program, call) : program.call(call);
     const transaction = isOfTransaction ? this.receipts.length : null;
     trace?.push({ entry, transaction, aborted: outcome.aborted, fuel: outcome.fuel, host: host! });
     return outcome;

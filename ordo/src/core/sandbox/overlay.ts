@@ -118,7 +118,8 @@ export class Overlay {
     }
     if (!this.present) {
       this.present = new btree.default<Buffer>(undefined, Buffer.compare);
-      for (const { key, value } of this.newcomers.values()) if (value) this.present.set(key, undefined);
+      for (const { key, value } of this.newcomers.values())
+        if (value) this.present.set(key, undefined);
     }
     return this.present.nextHigherKey(after);
   }

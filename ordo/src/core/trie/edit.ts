@@ -259,7 +259,11 @@ function insert(node: Edited, key: Buffer, at: number, value: Buffer): void {
 /** Makes it a branch with the first `shared` nibbles of its partial key, above what it was. */
 function split(node: Edited, shared: number): void {
   const { source, partialAt, partialLength } = node;
-  const rest = { ...node, partialAt: partialAt + shared + 1, partialLength: partialLength - shared - 1 };
+  const rest = {
+    ...node,
+    partialAt: partialAt + shared + 1,
+    partialLength: partialLength - shared - 1,
+  };
   Object.assign(node, edited(source, partialAt, shared));
   setChild(node, nibbleAt(source, partialAt + shared), rest);
 }
