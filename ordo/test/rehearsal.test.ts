@@ -19,9 +19,8 @@ import { signed } from "#generators/wallet.js";
 
 const author = member(0);
 
-/** So many accounts make a block's first writes pay tolls. */
-async function start(context: TestContext) {
-  const net = new Testnet(1, { users: 3000 });
+async function start(context: TestContext, users = 3000) {
+  const net = new Testnet(1, { users });
   const { data, genesis } = readConfig(net.add([]).config);
   const options = { durable: false, executedBy: ZERO_HASH };
   const store = await ChainStore.open(joinPath(data, "chain"), genesis, options);
@@ -58,7 +57,8 @@ const times = <T>(length: number, make: (index: number) => T) =>
   Array.from({ length }, (_, index) => make(index));
 
 test("a block replays the calls whose reads still hold, and pays its own tolls", async (context) => {
-  const { pay, replaysAfter, rehearsing } = await start(context);
+  // With so many accounts, a block's first writes pay tolls.
+  const { pay, replaysAfter, rehearsing } = await start(context, 20_000);
   const apart = times(100, (it) => pay(it, 1000 + it));
   assert.equal(await replaysAfter(apart, rehearsing(apart)), 200);
   assert.equal(await replaysAfter(apart, rehearsing(apart.toReversed())), 200);
@@ -74,9 +74,9 @@ test("a block replays the calls whose reads still hold, and pays its own tolls",
 test("a call that asked for a next key runs again", async (context) => {
   const { call, replaysAfter, rehearsing } = await start(context);
   const put = (key: string) => call(0, 0, 3, 0, bytes(key), bytes("value"));
-  const clearAll = call(0, 1, 3, 2, bytes(""), uint(8, 4));
+  const clearAll = call(0, 1, 3, 2, bytes("b"), uint(8, 4));
   // Its admit is replayed, since both puts cost the same.
-  assert.equal(await replaysAfter([put("a"), clearAll], rehearsing([put("b"), clearAll])), 1);
+  assert.equal(await replaysAfter([put("c"), clearAll], rehearsing([put("a"), clearAll])), 1);
 });
 
 test("a rehearsal serves no other parent", async (context) => {
