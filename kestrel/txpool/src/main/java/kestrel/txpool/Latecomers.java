@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +26,11 @@ final class Latecomers {
     return 7L * limit / 4;
   }
 
-  static Set<PooledTransaction> among(
-      Stream<Front> firsts,
-      Function<PooledTransaction, @Nullable PooledTransaction> successor,
-      int limit) {
+  static Set<PooledTransaction> among(Stream<Front> firsts, int limit) {
     long most = longestQueue(limit);
     List<PooledTransaction> ready =
         firsts
-            .flatMap(first -> Stream.iterate(first.entry(), Objects::nonNull, successor::apply))
+            .flatMap(first -> Stream.iterate(first.entry(), Objects::nonNull, Latecomers::after))
             .limit(most + 1)
             .toList();
     if (ready.size() <= limit || ready.size() > most) {
@@ -51,6 +47,10 @@ final class Latecomers {
         .skip(limit)
         .filter(each -> each.priority == usual)
         .collect(toSet());
+  }
+
+  private static @Nullable PooledTransaction after(PooledTransaction entry) {
+    return entry.queue.readyFrom(entry.nonce + 1);
   }
 
   /**

@@ -1,4 +1,4 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -10,6 +10,8 @@ import java.util.function.LongSupplier;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.Tips;
 
 /**
  * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.

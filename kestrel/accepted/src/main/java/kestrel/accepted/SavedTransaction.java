@@ -1,4 +1,4 @@
-package kestrel.txpool;
+package kestrel.accepted;
 
 import java.util.List;
 import kestrel.crypto.Hex;
@@ -7,6 +7,7 @@ import kestrel.execution.Validity;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.wire.CopyName;
+import kestrel.txpool.PooledTransaction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ public record SavedTransaction(
 
   /** What a transaction would use up. */
   public record Claim(Key sender, long nonce) {
+    static Claim of(PooledTransaction entry) {
+      return new Claim(entry.sender, entry.nonce);
+    }
+
     /** One that has no name (X7) is its own sender, and so has a record to itself. */
     static Claim ofNameless(Transaction transaction) {
       return new Claim(Key.fromBytes(transaction.hash().toBytes()), 0);
