@@ -32,7 +32,7 @@ const CAUGHT_BY = {
 
 for (const [name, [file, vector]] of Object.entries(CAUGHT_BY)) {
   test(`the vectors catch ${name}`, async () => {
-    const failures = await replay(file, "--plant", name);
+    const failures = await replay(file, ["--plant", name], vector);
     assert.ok(
       failures.some((it) => it.startsWith(vector)),
       failures.slice(0, 3).join("\n"),

@@ -1,11 +1,13 @@
 /** What a thread can be asked to do. Each job is a function of a stored state, and writes nothing. */
 
 import type { Stored } from "../chain/states.js";
-import { Header, Transaction, type Key } from "../core/codec/block.js";
+import { isSame } from "../core/bytes.js";
+import { Header, Transaction, ZERO_HASH, type Key } from "../core/codec/block.js";
 import { decode, fromHex, vec } from "../core/codec/scale.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
 import type { TracedCall, Valid } from "../core/execution/execution.js";
+import { Recordings } from "../core/execution/recordings.js";
 import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
 import { askToValidate, validationIn } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
@@ -15,8 +17,8 @@ import { finish, type Steps } from "../core/steps.js";
 import type { Update } from "../core/trie/edit.js";
 import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
-import { asBuffer, pack, sharedMillis } from "./messages.js";
-import type { Authorship, Base, Setup } from "./messages.js";
+import { asBuffer, sharedMillis } from "./messages.js";
+import type { Authorship, Base, Packed, Setup } from "./messages.js";
 
 const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
 const bodyIn = (bytes: Uint8Array) => decode(vec(Transaction), asBuffer(bytes));
@@ -27,13 +29,16 @@ export class Jobs {
   private readonly tries = new Recent<Trie>(4);
   /** The block that this node is authoring. */
   private open?: Execution;
+  /** A guess at the next block, whose calls are recorded. */
+  private rehearsal?: { base: Base; execution: Execution };
   private marks?: Marks;
   private walk?: Steps<void>;
 
   constructor(
     private readonly setup: Setup,
     private readonly entries: Entries,
-    private readonly cache: (pages: Update["pages"]) => void,
+    private readonly handOver: (pages: Update["pages"]) => Packed,
+    private readonly isAwaited: () => boolean,
   ) {
     this.genesis = headerIn(setup.genesis);
     this.substitutes = readSubstitutes(setup.substitutes, fromHex);
@@ -43,21 +48,29 @@ export class Jobs {
   judge(base: Base, headerBytes: Uint8Array, body: Uint8Array, author: Key, isTraced: boolean) {
     const block = { header: headerIn(headerBytes), body: bodyIn(body) };
     const { slot, draw } = block.header;
-    const run = (more: Partial<Setting>) =>
-      finish(
-        new Execution({ ...this.setting(base, { slot, author, draw }), ...more }).checking(block),
-      );
+    const authorship = { slot, author, draw };
+    const run = (setting: Setting) => finish(new Execution(setting).checking(block));
     const trace: TracedCall[] | undefined = isTraced ? [] : undefined;
     const assumed: Assumption[] = [];
-    let verdict = run(trace ? { trace } : { assumed });
-    if (!assumed.every(({ isValid }) => isValid)) verdict = run({});
-    return { verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict, trace };
+    const setting = trace
+      ? { ...this.setting(base, authorship), trace }
+      : { ...this.rehearsedSetting(base, authorship), assumed };
+    let verdict = run(setting);
+    if (!assumed.every(({ isValid }) => isValid)) verdict = run(this.setting(base, authorship));
+    const replays = setting.recordings?.replays ?? 0;
+    return {
+      verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict,
+      trace,
+      replays,
+    };
   }
 
   /** X5, with all its candidates at once. */
   build(base: Base, authorship: Authorship, rank: number, candidateBytes: Uint8Array) {
     const candidates = bodyIn(candidateBytes);
-    const draft = finish(new Execution(this.setting(base, authorship)).building(rank, candidates));
+    const draft = finish(
+      new Execution(this.rehearsedSetting(base, authorship)).building(rank, candidates),
+    );
     const taken = new Set(draft.verdict === "valid" ? draft.body : []);
     return { draft: this.drafted(draft), isTaken: candidates.map((it) => taken.has(it)) };
   }
@@ -65,7 +78,7 @@ export class Jobs {
   /** X5 in parts: this, `fill` any number of times, and `end`. It gives up any earlier block. */
   begin(base: Base, authorship: Authorship): void {
     this.open = undefined;
-    const open = new Execution(this.setting(base, authorship));
+    const open = new Execution(this.rehearsedSetting(base, authorship));
     finish(open.filling([]));
     this.open = open;
   }
@@ -86,7 +99,7 @@ export class Jobs {
       }
     }
     finish(this.open!.filling(trying()));
-    return { rules, partUsed: this.open!.partUsed };
+    return rules;
   }
 
   end(rank: number) {
@@ -95,11 +108,45 @@ export class Jobs {
     return this.drafted(finish(open.building(rank, [])));
   }
 
+  /** Runs them after those that it was last given for that parent, until another job comes. */
+  rehearse(base: Base, transactions: Uint8Array): void {
+    if (!this.isRehearsing(base)) {
+      const { slot, seed } = headerIn(base.header);
+      const draw = seed && { secret: ZERO_HASH, commitment: ZERO_HASH };
+      const setting = this.setting(base, { slot: slot + 1, author: ZERO_HASH, draw });
+      const execution = new Execution({ ...setting, recordings: new Recordings() });
+      this.rehearsal = { base, execution };
+    }
+    for (const _ of this.rehearsal!.execution.filling(bodyIn(transactions))) {
+      if (this.isAwaited()) return;
+    }
+  }
+
+  private isRehearsing({ header, address }: Base): boolean {
+    const base = this.rehearsal?.base;
+    return base?.address === address && isSame(base.header, header);
+  }
+
+  /** The first block on that parent takes over the rehearsal's overlay, without its writes. */
+  private rehearsedSetting(base: Base, authorship: Authorship): Setting {
+    if (!this.isRehearsing(base)) return this.setting(base, authorship);
+    const { setting } = this.rehearsal!.execution;
+    this.rehearsal = undefined;
+    setting.state.undoTo(0);
+    setting.recordings!.close();
+    return { ...setting, draw: undefined, ...authorship };
+  }
+
   /** X7, with the time that each took. */
   validate(base: Base, transactions: Uint8Array) {
     const { parent, program, state } = this.stateAt(base);
     const context = contextAfter(this.genesis, parent);
-    const asked = { program, state, context, fuel: this.genesis.params!.admitFuel };
+    const asked = {
+      program,
+      state: new Overlay(state),
+      context,
+      fuel: this.genesis.params!.admitFuel,
+    };
     let lastMillis = performance.now();
     return bodyIn(transactions).map((transaction) => {
       const answer =
@@ -142,8 +189,11 @@ export class Jobs {
   }
 
   private packed({ pages, receipts, ...rest }: Valid) {
-    this.cache(pages);
-    return { ...rest, pages: pack(pages), receipts: this.setup.givesReceipts ? receipts : [] };
+    return {
+      ...rest,
+      pages: this.handOver(pages),
+      receipts: this.setup.givesReceipts ? receipts : [],
+    };
   }
 
   /** The node has the transactions, and needs only their count. */
