@@ -1,6 +1,5 @@
 package kestrel.engine;
 
-import java.util.stream.Gatherers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.engine.api.Effect;
@@ -301,7 +301,11 @@ class WantsTest {
     pool(flood);
     story.pass(1000);
     // It has all but some that no single sweep reaches.
-    flood.stream().limit(29_000).map(each -> each.transaction().shortId()).gather(Gatherers.windowFixed(1000)).forEach(ids -> story.hear(bob, new HaveTransactions(ids)));
+    flood.stream()
+        .limit(29_000)
+        .map(each -> each.transaction().shortId())
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(ids -> story.hear(bob, new HaveTransactions(ids)));
 
     story.hear(bob, Wants.EVERYTHING);
     story.pass(1);

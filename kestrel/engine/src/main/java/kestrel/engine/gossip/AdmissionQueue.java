@@ -1,6 +1,5 @@
 package kestrel.engine.gossip;
 
-import kestrel.engine.peers.Timer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -15,6 +14,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.peers.Load;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.LastPlaces;
 import kestrel.protocol.wire.PeerId;
@@ -132,8 +132,8 @@ public final class AdmissionQueue {
   }
 
   /**
-   * Checking a few costs several times as much for each as checking many. So those that could not be
-   * passed on yet are gathered, unless the node's own next block may take them.
+   * Checking a few costs several times as much for each as checking many. So those that could not
+   * be passed on yet are gathered, unless the node's own next block may take them.
    *
    * @param nextOfferMillis the earliest that they could be
    */

@@ -142,7 +142,7 @@ public final class TransactionGossip {
       context.peers().forEach(peer -> send(peer, choose(peer, ordered, 0)));
       unpushed.clear();
     }
-    if (offerTimer.fires()) {
+    if (offerTimer.fires() && !unoffered.isEmpty()) {
       offeredMillis = context.now();
       List<Entry> ordered = OfferOrder.of(unoffered);
       context.peers().forEach(peer -> offer(peer, choose(peer, ordered, 0)));

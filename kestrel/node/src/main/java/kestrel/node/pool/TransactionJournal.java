@@ -116,15 +116,15 @@ public final class TransactionJournal implements Journal {
     if (draft != null) {
       stamps = draft.stamps();
     }
-    List<SavedTransaction> changes = accepted.takeUnsaved();
+    int appended;
     try {
-      write(changes, draft != null);
+      appended = write(accepted.takeUnsaved(), draft != null);
     } catch (IOException e) {
       throw new LocalFault("cannot save clients' transactions in " + file.disk() + ": " + e, e);
     }
     boolean result = draft == null || draft.write().getAsBoolean();
     long tookMillis = clock.timerMillis() - beganMillis;
-    long leastMillis = changes.size() < BUSY_CHANGES ? 0 : BUSY_REST_MILLIS;
+    long leastMillis = appended < BUSY_CHANGES ? 0 : BUSY_REST_MILLIS;
     long restMillis = Math.clamp(REST_FACTOR * tookMillis, leastMillis, MAX_REST_MILLIS);
     threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
     batch.synced.complete(result);
@@ -138,15 +138,17 @@ public final class TransactionJournal implements Journal {
     return batch;
   }
 
-  private void write(List<SavedTransaction> changes, boolean areStampsNew) throws IOException {
+  /** Says how many it has appended, which is none if it has written the file anew. */
+  private int write(List<SavedTransaction> changes, boolean areStampsNew) throws IOException {
     if (writtenBytes > 2 * accepted.bytes() + SLACK_BYTES) {
       List<SavedTransaction> all = accepted.toSave();
       file.replace(all, stamps);
       writtenBytes = bytesOf(all);
-    } else {
-      file.append(changes, areStampsNew ? stamps : List.of());
-      writtenBytes += bytesOf(changes);
+      return 0;
     }
+    file.append(changes, areStampsNew ? stamps : List.of());
+    writtenBytes += bytesOf(changes);
+    return changes.size();
   }
 
   private static long bytesOf(List<SavedTransaction> transactions) {

@@ -123,6 +123,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   @Test
   void aBusyJournalGathersForAMomentAndAQuietOneDoesNot() {
+    save(large(99));
     IntStream.range(0, 20).forEach(number -> submit(large(number)));
     threads.runAll();
     submit(large(20));
