@@ -204,6 +204,8 @@ public final class Host implements AutoCloseable {
   public void run(Map<String, Action> actions) throws IOException, InterruptedException {
     activities.every("sampling", SAMPLE_MILLIS, new Usage(nodes, site.venue(), record)::sample);
     activities.every(
+        "sampling the host", SAMPLE_MILLIS, new MachineUsage(site.host(), record)::sample);
+    activities.every(
         "following the load", Math.max(POLL_MILLIS, site.unitMillis() / 6), load::follow);
     signers.forEach(signer ->
         activities.every("watching a signer", site.unitMillis() / 10, signer::noteStatus));

@@ -3,6 +3,7 @@ package lab.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ final class Usage {
   private final List<LiveNode> nodes;
   private final Venue venue;
   private final Recorder record;
+  private final Map<String, ThreadTimes> threads = new HashMap<>();
   private Map<Connection, Bytes> last = Map.of();
 
   Usage(List<LiveNode> nodes, Venue venue, Recorder record) {
@@ -48,7 +50,7 @@ final class Usage {
     for (LiveNode node : nodes) {
       if (node.lastProcess() instanceof NodeProcess process && process.isAlive()) {
         ObjectNode line = Recorder.line("usage").put("node", node.name()).put("pid", process.pid());
-        if (addProcess(line, process.pid())) {
+        if (addProcess(line, node, process.pid())) {
           addTraffic(line, node, process.pid(), now);
           record.write(line);
         }
@@ -57,12 +59,13 @@ final class Usage {
     last = now;
   }
 
-  private static boolean addProcess(ObjectNode line, long pid) {
+  private boolean addProcess(ObjectNode line, LiveNode node, long pid) {
     try {
       String status = Files.readString(Path.of("/proc", Long.toString(pid), "status"));
       line.put("resident_kb", figure(RESIDENT, status))
-          .put("anonymous_kb", figure(ANONYMOUS, status));
-    } catch (IOException goneOrNotLinux) {
+          .put("anonymous_kb", figure(ANONYMOUS, status))
+          .set("threads", threads.computeIfAbsent(node.name(), _ -> new ThreadTimes()).sample(pid));
+    } catch (IOException | UncheckedIOException goneOrNotLinux) {
       return false;
     }
     ProcessHandle.of(pid)
