@@ -4,4 +4,84 @@
 
 **The question.** One machine holds a dozen loaded validators, each a peer of every other, so it cannot show the hops, the slow hosts or the 600 separate voters.
 How long does a payment wait at the target's size, beside the least that these links and cores allow? Which phase has the long tail, and who is in it? Where does the network break as the load rises to 8,000 a second?
-A rehearsal on 21 hosts tries the scripts first.
+
+The runs are of `lab/scenarios/many/limits.toml`: 600 validators of one key, 35% of them Kestrel, and 24 wallets' nodes, on 213 VMs of 8 cores. There are no other full nodes, and the state has 100,000 accounts.
+Three validators share a host and 300 Mbit/s. Regions are 80, 140 and 200 ms apart, with 1,500-byte packets and 0.1% loss. TCP is `cubic`, with no slow start after idling. Clocks were set to within a few ms.
+The wallets' nodes got hosts a little quicker than the median in a first timing, and no slow host was replaced. Each figure is from one run.
+
+## The limit
+
+A quorum is 401 of 600, so it needs all three regions. With direct links and no work, a block is final 210 to 300 ms after it is sealed, depending on the author's region and the observer's: one way for the block, one for prevotes, one for precommits.
+With the payment's own way to the author, the nine pairs of regions give 210 to 400 ms, and 280 at the median.
+We allow 15 ms for work on that path: three syncs, 401 signatures twice, and executing 1,000 payments at 6 µs. Then the payment waits for the next slot.
+
+| The least that a payment could wait | Median | p99 |
+|---|---|---|
+| With slots of 500 ms | 0.56 s | 0.89 s |
+| With slots of 300 ms | 0.46 s | 0.70 s |
+| With no slots at all | 0.30 s | 0.42 s |
+
+Bandwidth is no limit: 4,000 payments and 2,400 votes a second are 6.5 Mbit/s, if each comes once. Nor are cores: at 17 µs a payment, a validator would need 0.07 of one.
+
+## Before: `9325c9d4`, seed 7502, slots of 500 ms
+
+Each cell gives the median and the p99: over payments in the first part, and over blocks in the second. Blocks' times are from the slot's start.
+
+| Offered a second | 1,000 | 2,000 | 4,000 | Limit |
+|---|---|---|---|---|
+| Finalized a second | 1,005 | 1,979 | **2,263** | |
+| **A payment's wait, s** | **0.96; 1.42** | **1.34; 2.49** | 69% were refused. The accepted: 5.8; 43 | 0.56; 0.89 |
+| Of that, until its block is begun | 0.43; 0.86 | 0.54; 1.31 | 3.6; 40 | 0.29; 0.59 |
+| Building | 0.05; 0.11 | 0.09; 0.23 | 0.12; 0.46 | 0.005 |
+| Reaching the wallet's node, and importing there | 0.11; 0.33 | 0.17; 0.51 | 0.30; 1.46 | 0.05; 0.11 |
+| Waiting there for votes | 0.37; 0.45 | 0.53; 1.09 | 1.33; 3.31 | 0.21 |
+| Slots with a finalized block | 40 of 40 | 61 of 66 | 36 of 56 | |
+| Built by a Kestrel, ms | 24; 64 | 42; 367 | 106; 486 | 5 |
+| Built by an Ordo | 54; 211 | 134; 497 | 355; 467 | 5 |
+| **Received** by half | 160; 332 | 263; 638 | 470; 837 | 45; 75 |
+| By 90% | 227; 382 | 400; 709 | 853; 1,715 | 105 |
+| By the last | 1,952; 4,267 | 2,210; 4,214 | 3,810; 7,995 | 105 |
+| **Imported** by half | 220; 377 | 388; 790 | 744; 1,321 | 50; 80 |
+| By two thirds | 253; 400 | 453; 855 | 883; 1,662 | 110 |
+| By 90% | 363; 473 | 906; 1,424 | 2,173; 3,447 | 110 |
+| By the last | 4,189; 6,759 | 17,036; 23,764 | 28,279; 32,624 | 110 |
+| **Prevote heard** from half | 368; 509 | 592; 979 | 1,218; 2,686 | |
+| From 90% | 717; 858 | 1,597; 3,496 | 3,338; 5,476 | |
+| **Precommit heard** from half | 529; 662 | 777; 1,284 | 1,608; 3,891 | |
+| From 90% | 795; 949 | 2,229; 6,713 | 4,132; 10,885 | |
+| **Finalized** by half | 544; 700 | 806; 1,333 | 1,673; 3,930 | 255; 285 |
+| By 90% | 633; 844 | 1,161; 1,686 | 2,457; 4,746 | 315 |
+| By the last | 5,191; 9,453 | 22,208; 30,981 | 32,306; 40,806 | 315 |
+
+The row that joins two stages adds their figures. For every block, some key's vote was never heard.
+
+**What the machines did,** at 2,000 a second. Until 90% had finalized, at 1,161 ms, a median validator waited 88 ms for the author, 175 for the block to reach it, and 418 for votes. It was done at 806.
+It executed for 29 ms if it was a Kestrel, and 180 if an Ordo. So on a block's path a Kestrel computes for 4% of the time and an Ordo for 22%, and the rest is waiting, mostly for other Ordos.
+
+| At 2,000 a second | Kestrel | Ordo |
+|---|---|---|
+| Cores running | 1.05 | 1.60 |
+| Threads ready, but waiting for a core | 1.37 | 1.48 |
+| The busiest threads, in cores | `consensus` 0.24, `admit` 0.23, `network` 0.16, `verify` 0.14 | The main one 0.59, the others 1.01 |
+| Sending, as a share of 100 Mbit/s | 12%, in 2,070 packets a second | 9%, in 1,730 |
+
+The median host gave 46% of its cores to programs and 15% to the kernel. It waited on its disk for 0.8%, lost 9% to other tenants, and idled for 27%. The tunnels and the lab are in those figures.
+
+**Why the last were last.** Of the last tenth to import a block, 98% were Ordos and 99% were on slow hosts. For 84% the import itself was slow, and 16% got the block late.
+We call a host slow if it loses a tenth of its cores, or takes half as long again as the median for a fixed piece of work. That was 98 of 213, and the worst lost over half of their cores.
+An Ordo's import took 145 ms at the median on a steady host, and 277 on a slow one, where the p99 was 8 s. A slow host under a wallet's node hardly mattered: its payments had a p99 of 2.57 s, against 2.45.
+
+**Past the limit.** From 4,000 a second the network never recovered, though the load fell to 2,000: 57% were still refused, and the accepted had a p99 of 34 s. Blocks swung between 99 and 4,000 payments, and each large one cost the Ordos two slots.
+The burst of 8,000 changed nothing. The crash came on top of that, so its p99 of 31 s says little. No accepted payment was lost, and every check of safety held.
+**The checker failed the run** for two restarted validators that finalized nothing within their deadline.
+
+**What follows.**
+
+- The machines that matter were busy, so give them less to do. A parent's spreading, Ordo's import and Ordo's building come in series, and at 2,260 a second they fill the slot. More threads would not help, since its workers already wait longer than they run.
+- The tail is slow hosts. A quorum does not need them, unless one is the author, so let those who keep up author first.
+- Within a region, where a round trip is 3 ms, a block needs 61 ms at 1,000 a second and 100 ms at 2,000. That is hops through busy nodes. Votes and messages cost either client over half a core at any load.
+
+## The rehearsal, and what went wrong
+
+It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
+So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and the first run 293.

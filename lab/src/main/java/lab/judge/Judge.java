@@ -136,6 +136,7 @@ public final class Judge {
     figures.set("price", fees.ofPrice()).set("streams", fees.ofStreams(loadEnd));
 
     ObjectNode windows = figures.putObject("windows");
+    Phases phases = new Phases(history);
     for (Scenario.Window window : plan.scenario().windows()) {
       Period period =
           new Period(
@@ -156,9 +157,11 @@ public final class Judge {
         during.set(client.toString(), Resources.ofClient(used, client));
         during
             .withObjectProperty("validators")
-            .set(client.toString(), Resources.ofClient(byValidators, client));
+            .set(client.toString(), Resources.ofClient(byValidators, client).set("threads", Machines.threads(history, period, client)));
       }
       during.set("nodes", used);
+      during.set("phases", phases.during(period));
+      during.set("hosts", Machines.hosts(history, period));
       windows.set(window.name(), during);
     }
     Map<String, List<Period>> turns =

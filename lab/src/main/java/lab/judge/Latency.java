@@ -76,6 +76,11 @@ final class Latency {
     }
     ObjectNode split = json.putObject("stages_s");
     stages.split(sent).forEach((stage, spread) -> split.set(stage, json(spread)));
+    double p99 = Spread.of(sent.stream().mapToDouble(Wait::seconds)).p99();
+    ObjectNode slowest = json.putObject("slowest_stages_s");
+    stages
+        .split(sent.stream().filter(wait -> wait.seconds() >= p99).toList())
+        .forEach((stage, spread) -> slowest.set(stage, json(spread)));
     return json.set("slot_to_finality_s", json(slotToFinality(within)));
   }
 

@@ -9,7 +9,8 @@ public record Spread(int count, double p50, double p99, double max) {
     return new Spread(sorted.length, rank(sorted, 0.5), rank(sorted, 0.99), rank(sorted, 1));
   }
 
-  private static double rank(double[] sorted, double share) {
+  /** The least value that this share of them do not exceed. */
+  public static double rank(double[] sorted, double share) {
     return sorted.length == 0 ? Double.NaN : sorted[(int) Math.ceil(share * sorted.length) - 1];
   }
 

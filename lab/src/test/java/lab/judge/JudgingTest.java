@@ -179,6 +179,66 @@ class JudgingTest {
     assertThat(deepestReorg(history)).isZero();
   }
 
+  @Test
+  void aPhaseEndsForEachShareOfTheValidatorsAndNeverForOneThatDidNotTell() {
+    History history = history("");
+    Hash block = addFinalBlock(history);
+    addTimes(history, block, "v-0", "'buildStarted': 50000, 'built': 50020");
+    addTimes(history, block, "v-1", "'received': 50100, 'imported': 50150");
+    addTimes(history, block, "v-2", "'received': 50120, 'imported': 50700");
+    JsonNode phases = new Phases(history).during(new Period("all", 0, 60_000));
+    assertThat(phases.at("/imported_s/half/p50").doubleValue()).isEqualTo(0.15);
+    assertThat(phases.at("/imported_s/two_thirds/p50").doubleValue()).isEqualTo(0.7);
+    assertThat(phases.at("/imported_s/last/p50").doubleValue()).isInfinite();
+    assertThat(phases.at("/kestrel/built_s/p50").doubleValue()).isEqualTo(0.02);
+    assertThat(phases.at("/last_tenth/never_told").doubleValue()).isEqualTo(1);
+
+    addTimes(history, block, "v-3", "'received': 50900, 'imported': 50950");
+    phases = new Phases(history).during(new Period("all", 0, 60_000));
+    assertThat(phases.at("/last_tenth/received_late").doubleValue()).isEqualTo(1);
+  }
+
+  @Test
+  void aHostIsSlowIfItLosesItsCoresOrTakesLongerForTheSameWork() {
+    History history = history("", 4);
+    addMachine(history, 0, 1_000, 0);
+    addMachine(history, 1, 1_000, 5);
+    addMachine(history, 2, 1_000, 30);
+    addMachine(history, 3, 2_000, 0);
+    JsonNode hosts = Machines.hosts(history, new Period("all", 0, 60_000));
+    assertThat(hosts.get("slow").toString()).isEqualTo("[2,3]");
+    assertThat(hosts.at("/stolen/max").doubleValue()).isEqualTo(0.3);
+  }
+
+  @Test
+  void aThreadsTimeCountsOnlyBetweenSamplesOfOneProcess() {
+    History history = history("");
+    String usage = "'type': 'usage', 'node': 'v-0', 't': %d, 'pid': %d, 'threads': {'import': %s}";
+    add(history, usage.formatted(5_000, 1, "[9000000, 0]"));
+    add(history, usage.formatted(10_000, 1, "[1000000, 500000]"));
+    add(history, usage.formatted(20_000, 2, "[9000000, 0]"));
+    JsonNode threads = Machines.threads(history, new Period("all", 0, 60_000), Client.KESTREL);
+    assertThat(threads.at("/import/running").doubleValue()).isEqualTo(0.2);
+    assertThat(threads.at("/import/queued").doubleValue()).isEqualTo(0.1);
+  }
+
+  private static Hash addFinalBlock(History history) {
+    Hash block = addBlock(history, 50);
+    add(history, "'type': 'finalized', 't': 51000, 'node': 'v-0', 'number': 1, 'hash': '%s'".formatted(block));
+    return block;
+  }
+
+  private static void addTimes(History history, Hash block, String node, String times) {
+    add(history, "'type': 'times', 't': 51000, 'node': '%s', 'hash': '%s', 'times': {%s}".formatted(node, block, times));
+  }
+
+  private static void addMachine(History history, int host, int probeMicros, int stolenPercent) {
+    for (int sample = 0; sample < 2; sample++) {
+      String ticks = "'programs': 0, 'kernel': 0, 'disk': 0, 'stolen': %d, 'idle': %d".formatted(sample * stolenPercent, sample * (100 - stolenPercent));
+      add(history, "'type': 'machine', 't': %d, 'host': %d, 'probe_micros': %d, 'ticks': {%s}".formatted(5_000 * sample, host, probeMicros, ticks));
+    }
+  }
+
   private static long deepestReorg(History history) {
     return Happenings.deepestReorg(history, Client.KESTREL);
   }
