@@ -1,66 +1,71 @@
-/** Votes whose signatures other threads are checking. Most come a few at a time (N7). */
+/** Votes whose signatures another thread is checking. Each comes from several peers, and is checked once. */
 
-import { Check } from "../core/checks.js";
-import { fromHex } from "../core/codec/scale.js";
+import { Worker } from "node:worker_threads";
 import { voteMessage, type Vote } from "../core/codec/votes.js";
+import type { Job } from "./vote-thread.js";
 
-/** A bad signature wastes no more checks than this. */
-const MOST = 256;
-/** It looks this often for verdicts, and after so long checks what is left itself. */
-const [WAIT_MILLIS, PATIENCE_MILLIS] = [2, 12];
+/** With more votes than this waiting, or more messages with copies of them, the caller checks them itself. */
+const [MAX_VOTES, MAX_RETRIES] = [1024, 256];
 
-export const checkOf = (vote: Vote) =>
-  new Check(fromHex(vote.key), voteMessage(vote), vote.signature);
+/** A message's new votes, which are all for one ballot. */
+export interface Batch {
+  /** Names the ballot. */
+  readonly name: string;
+  readonly votes: Vote[];
+  /** Theirs, and any whose votes the node would not hold. */
+  readonly members: number[];
+  /** Is given the valid votes, up to any that is not. */
+  take(valid: Vote[], isForged: boolean): void;
+}
 
-const areSame = (a: Vote, b: Vote) =>
-  a.targetHash === b.targetHash &&
-  a.targetNumber === b.targetNumber &&
-  a.signature.equals(b.signature);
+type Waiting = Batch & { readonly retries: Set<() => void> };
 
-type Waiting<Sender> = { vote: Vote; check: Check; senders: Set<Sender>; dueMillis: number };
+export class UncheckedVotes {
+  /** Oldest first, which is the order of the answers. */
+  private readonly waiting: Waiting[] = [];
+  private thread?: Worker;
 
-export class UncheckedVotes<Sender> {
-  private readonly waiting = new Map<string, Waiting<Sender>>();
-
-  constructor(
-    private readonly take: (sender: Sender, vote: Vote) => void,
-    private readonly blame: (sender: Sender) => void,
-  ) {}
-
-  /** Returns false if the caller must check it, so that a forgery never hides the true vote. */
-  add(sender: Sender, vote: Vote, member: number): boolean {
-    const place = `${vote.setId}/${vote.round}/${vote.kind}/${member}`;
-    const earlier = this.waiting.get(place);
-    if (earlier ? !areSame(earlier.vote, vote) : this.waiting.size >= MOST) return false;
-    if (this.waiting.size === 0) setTimeout(() => this.settle(), WAIT_MILLIS);
-    const dueMillis = performance.now() + PATIENCE_MILLIS;
-    if (earlier) earlier.senders.add(sender);
-    else
-      this.waiting.set(place, {
-        vote,
-        check: checkOf(vote),
-        senders: new Set([sender]),
-        dueMillis,
-      });
-    return true;
+  get isFull(): boolean {
+    let [votes, retries] = [0, 0];
+    for (const batch of this.waiting) {
+      votes += batch.votes.length;
+      retries += batch.retries.size;
+    }
+    return votes >= MAX_VOTES || retries >= MAX_RETRIES;
   }
 
-  private settle(): void {
-    const forgers = new Set<Sender>();
-    const now = performance.now();
-    for (const [place, { vote, check, senders, dueMillis }] of this.waiting) {
-      if (!check.isReady && now < dueMillis) continue;
-      this.waiting.delete(place);
-      for (const sender of senders) {
-        if (forgers.has(sender)) continue;
-        if (check.isValid) {
-          this.take(sender, vote);
-          break;
-        }
-        forgers.add(sender);
-        this.blame(sender);
-      }
+  /**
+   * Those of the members whose votes for that ballot do not wait already. If one that waits is then
+   * not taken, `retry` is called, so that a forgery never hides the true vote.
+   */
+  notWaiting(name: string, members: number[], retry: () => void): number[] {
+    for (const batch of this.waiting.filter((it) => it.name === name)) {
+      const rest = members.filter((member) => !batch.members.includes(member));
+      if (rest.length < members.length) batch.retries.add(retry);
+      members = rest;
     }
-    if (this.waiting.size > 0) setTimeout(() => this.settle(), WAIT_MILLIS);
+    return members;
+  }
+
+  add(batch: Batch): void {
+    const { votes } = batch;
+    this.thread ??= new Worker(new URL("./vote-thread.js", import.meta.url)).on(
+      "message",
+      (valid: number) => this.settle(valid),
+    );
+    this.thread.unref();
+    this.waiting.push({ ...batch, retries: new Set() });
+    this.thread.postMessage({
+      message: voteMessage(votes[0]).toString("latin1"),
+      keys: votes.map(({ key }) => key),
+      signatures: Buffer.concat(votes.map(({ signature }) => signature)).toString("latin1"),
+    } satisfies Job);
+  }
+
+  private settle(valid: number): void {
+    const { votes, take, retries } = this.waiting.shift()!;
+    const isForged = valid < votes.length;
+    take(votes.slice(0, valid), isForged);
+    if (isForged) retries.forEach((retry) => retry());
   }
 }

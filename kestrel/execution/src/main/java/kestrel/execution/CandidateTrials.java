@@ -3,18 +3,20 @@ package kestrel.execution;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import kestrel.execution.speculation.Candidates;
+import java.util.function.Supplier;
 import kestrel.execution.speculation.SpeculatedTransaction;
 import kestrel.execution.speculation.SpeculationPipeline;
 import kestrel.protocol.block.Transaction;
 
 /** Hands the builder its candidates, drawing another batch only when the last has run out. */
 final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoCloseable {
-  private final Candidates candidates;
+  private final Supplier<List<Transaction>> candidates;
   private final Function<List<Transaction>, SpeculationPipeline> start;
   private SpeculationPipeline batch;
 
-  CandidateTrials(Candidates candidates, Function<List<Transaction>, SpeculationPipeline> start) {
+  CandidateTrials(
+      Supplier<List<Transaction>> candidates,
+      Function<List<Transaction>, SpeculationPipeline> start) {
     this.candidates = candidates;
     this.start = start;
     batch = start.apply(List.of());
@@ -24,7 +26,7 @@ final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoClos
   public boolean hasNext() {
     if (!batch.hasNext()) {
       batch.close();
-      batch = start.apply(candidates.nextBatch());
+      batch = start.apply(candidates.get());
     }
     return batch.hasNext();
   }
