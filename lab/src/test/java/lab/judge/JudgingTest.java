@@ -200,7 +200,7 @@ class JudgingTest {
 
   @Test
   void aHostIsSlowIfItLosesItsCoresOrTakesLongerForTheSameWork() {
-    History history = history("", 4);
+    History history = history("'record': {}", 4);
     addMachine(history, 0, 1_000, 0);
     addMachine(history, 1, 1_000, 5);
     addMachine(history, 2, 1_000, 30);
