@@ -7,7 +7,7 @@ import { PageCache, PAGES } from "../chain/page-cache.js";
 import type { Update } from "../core/trie/edit.js";
 import { fromBinary, type Binary } from "../core/trie/node.js";
 import { Jobs } from "./jobs.js";
-import { unpack, type Reply, type Request, type Setup } from "./messages.js";
+import { pack, unpack, type Packed, type Reply, type Request, type Setup } from "./messages.js";
 
 /** It then gets a third of what another thread does, where cores are short. */
 const HUMBLE_PRIORITY = 5;
@@ -17,6 +17,9 @@ class Unanswered extends Error {
     super();
   }
 }
+
+// A block makes tens of thousands of small buffers, and each new slab for them is slow to get.
+Buffer.poolSize = 2 ** 17;
 
 const setup: Setup = workerData;
 // Only Linux gives each thread a priority.
@@ -43,9 +46,21 @@ function lacking(what: string): never {
 }
 
 const cache = new PageCache(setup.cachedPages, setup.lastPage, get);
-const jobs = new Jobs(setup, cache.entries(lacking), (pages) => cache.add(pages));
+/** By the job in hand. */
+let made: Packed | undefined;
+
+function handOver(pages: Update["pages"]): Packed {
+  cache.add(pages);
+  made = pack(pages);
+  unwritten.set(made.numbers[0], pages);
+  return made;
+}
+
+const isAwaited = () => Atomics.load(setup.queued, 0) > 0;
+const jobs = new Jobs(setup, cache.entries(lacking), handOver, isAwaited);
 
 function answer(request: Request): Reply {
+  Atomics.sub(setup.queued, 0, 1);
   const earlier = unwritten;
   unwritten = new Map();
   for (const [first, packed] of request.unwritten) {
@@ -53,13 +68,16 @@ function answer(request: Request): Reply {
     if (packed) cache.add(unwritten.get(first)!);
   }
   try {
-    return { output: Reflect.apply(jobs[request.job as keyof Jobs], jobs, request.input) };
+    const output = Reflect.apply(jobs[request.job as keyof Jobs], jobs, request.input);
+    return { output, made: made?.numbers[0] };
   } catch (error) {
     return error instanceof Unanswered ? error.reply : { failure: error as Error };
   }
 }
 
 parentPort!.on("message", (request: Request | "close") => {
-  if (request === "close") void level.close().then(() => process.exit());
-  else parentPort!.postMessage(answer(request));
+  if (request === "close") return void level.close().then(() => process.exit());
+  const reply = answer(request);
+  parentPort!.postMessage(reply, made && [made.bytes.buffer]);
+  made = undefined;
 });

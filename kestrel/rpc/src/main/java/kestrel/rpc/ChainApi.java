@@ -6,12 +6,12 @@ import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.NonceIndex;
 import kestrel.chain.RecentBlockCache;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcLimits;
-import kestrel.txpool.TransactionPool;
 
 /** The methods that wallets and indexers use. The node adds its operator's methods to these. */
 public final class ChainApi {
@@ -24,7 +24,7 @@ public final class ChainApi {
       ChainView view,
       BlockImporter importer,
       RecentBlockCache blocks,
-      TransactionPool pool,
+      AcceptedTransactions accepted,
       NonceIndex nonces,
       Journal journal,
       Copies copies,
@@ -42,12 +42,12 @@ public final class ChainApi {
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
-    early = new EarlySubmissions(view, pool, admitting);
+    early = new EarlySubmissions(view, accepted.pool(), admitting);
     PoolMethods poolMethods =
         new PoolMethods(
             view,
             importer,
-            pool,
+            accepted,
             journal,
             copies,
             whenRelaying,
@@ -67,7 +67,7 @@ public final class ChainApi {
     new FinalityProofs(view).addTo(methods);
     new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);
-    new PendingTransactions(view, pool).addTo(methods);
+    new PendingTransactions(view, accepted.pool()).addTo(methods);
 
     methods.add("system_chain", _ -> view.name().name());
     methods.add("system_chainType", _ -> "Live");

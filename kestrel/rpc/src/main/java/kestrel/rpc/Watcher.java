@@ -3,17 +3,17 @@ package kestrel.rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import kestrel.accepted.TransactionStatus;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Subscription;
-import kestrel.txpool.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Hears a submission's fate, for its client's watch if there is one (R2.1). */
 final class Watcher implements Consumer<TransactionStatus> {
   private record Notice(TransactionStatus fate, Encoded json) {}
 
-  /** A block's thousands of watchers hear the same thing in a row, under the pool's lock. */
+  /** A block's thousands of watchers hear the same thing in a row. */
   private static volatile @Nullable Notice last;
 
   /** Completes if finality decides the transaction, which then needs no copy (R5.3). */

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
 import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
@@ -277,6 +278,11 @@ class FairnessTest extends PoolFixture {
     candidates.leftOut(sentBy(1, 0, 0));
     assertThat(candidates.isPassedOver(sentBy(1, 1, 0))).isTrue();
     assertThat(candidates.isPassedOver(sentBy(1, 2, 0))).isFalse();
+  }
+
+  private long nextNonceOf(int sender) {
+    Key account = ToyChain.account(sender);
+    return pool.queues().nextNonce(account, pool.nonceAt(pool.head(), account));
   }
 
   @Test
