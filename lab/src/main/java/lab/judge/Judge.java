@@ -157,7 +157,10 @@ public final class Judge {
         during.set(client.toString(), Resources.ofClient(used, client));
         during
             .withObjectProperty("validators")
-            .set(client.toString(), Resources.ofClient(byValidators, client).set("threads", Machines.threads(history, period, client)));
+            .set(
+                client.toString(),
+                Resources.ofClient(byValidators, client)
+                    .set("threads", Machines.threads(history, period, client)));
       }
       during.set("nodes", used);
       during.set("phases", phases.during(period));

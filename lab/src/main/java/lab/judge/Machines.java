@@ -43,8 +43,8 @@ final class Machines {
     List<Host> hosts = measure(history, period);
     double usual = Spread.of(hosts.stream().mapToDouble(Host::probeMicros)).p50();
     return hosts.stream()
-        .filter(host ->
-            host.probeMicros() > SLOW_PROBE * usual || host.share("stolen") > SLOW_STOLEN)
+        .filter(
+            host -> host.probeMicros() > SLOW_PROBE * usual || host.share("stolen") > SLOW_STOLEN)
         .map(Host::index)
         .collect(toSet());
   }

@@ -224,18 +224,29 @@ class JudgingTest {
 
   private static Hash addFinalBlock(History history) {
     Hash block = addBlock(history, 50);
-    add(history, "'type': 'finalized', 't': 51000, 'node': 'v-0', 'number': 1, 'hash': '%s'".formatted(block));
+    add(
+        history,
+        "'type': 'finalized', 't': 51000, 'node': 'v-0', 'number': 1, 'hash': '%s'"
+            .formatted(block));
     return block;
   }
 
   private static void addTimes(History history, Hash block, String node, String times) {
-    add(history, "'type': 'times', 't': 51000, 'node': '%s', 'hash': '%s', 'times': {%s}".formatted(node, block, times));
+    add(
+        history,
+        "'type': 'times', 't': 51000, 'node': '%s', 'hash': '%s', 'times': {%s}"
+            .formatted(node, block, times));
   }
 
   private static void addMachine(History history, int host, int probeMicros, int stolenPercent) {
     for (int sample = 0; sample < 2; sample++) {
-      String ticks = "'programs': 0, 'kernel': 0, 'disk': 0, 'stolen': %d, 'idle': %d".formatted(sample * stolenPercent, sample * (100 - stolenPercent));
-      add(history, "'type': 'machine', 't': %d, 'host': %d, 'probe_micros': %d, 'ticks': {%s}".formatted(5_000 * sample, host, probeMicros, ticks));
+      String ticks =
+          "'programs': 0, 'kernel': 0, 'disk': 0, 'stolen': %d, 'idle': %d"
+              .formatted(sample * stolenPercent, sample * (100 - stolenPercent));
+      add(
+          history,
+          "'type': 'machine', 't': %d, 'host': %d, 'probe_micros': %d, 'ticks': {%s}"
+              .formatted(5_000 * sample, host, probeMicros, ticks));
     }
   }
 
