@@ -1,5 +1,6 @@
 package kestrel.execution.speculation;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -18,7 +19,7 @@ import kestrel.protocol.block.Transaction;
  */
 public final class SpeculationPipeline implements Iterator<SpeculatedTransaction>, AutoCloseable {
   /** For fewer, waking a thread costs more than it saves. */
-  private static final int MIN_GROUP = 4;
+  private static final int MIN_GROUP = 16;
 
   /** A group's reads and signatures go together, but the real run must wait for a whole group. */
   static final int MAX_GROUP = 64;
@@ -37,6 +38,11 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   private final List<CompletableFuture<List<SpeculatedTransaction>>> groups = new ArrayList<>();
 
   private final AtomicInteger unclaimed = new AtomicInteger();
+
+  /** Each is done once its group has had its turn at the {@link #conflicts}. */
+  private final List<CompletableFuture<Boolean>> turns = new ArrayList<>();
+
+  private @Nullable Conflicts conflicts;
   private int handedOut;
 
   @SuppressWarnings("UnusedVariable") // Storing it is what keeps the reads.
@@ -62,6 +68,7 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     this.groupSize = groupSize;
     for (int i = Math.ceilDiv(transactions.size(), groupSize); i > 0; i--) {
       groups.add(new CompletableFuture<>());
+      turns.add(new CompletableFuture<>());
     }
   }
 
@@ -76,6 +83,11 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
         transactions,
         groupSizeFor(transactions),
         (from, until) -> again.apply(IntStream.range(from, until).mapToObj(this::trial).toList()));
+  }
+
+  /** Has each group also run again what earlier ones will spoil. Call before {@link #start}. */
+  void resolveWith(Conflicts ofBlock) {
+    conflicts = ofBlock;
   }
 
   boolean isAllBegun() {
@@ -147,12 +159,26 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     int from = group * groupSize;
     int until = Math.min(from + groupSize, transactions.size());
     try {
-      groups.get(group).complete(explorer.explore(from, until));
+      List<SpeculatedTransaction> tried = explorer.explore(from, until);
+      groups
+          .get(group)
+          .complete(
+              conflicts == null ? tried : conflicts.resolve(tried, task -> inTurn(group, task)));
     } catch (RuntimeException e) {
       // A trial may go where the block does not. If the fault is real, the real run meets it.
       Setback.SPECULATION.note(e);
     } finally {
+      turns.get(group).complete(true);
       groups.get(group).complete(List.of());
     }
+  }
+
+  /** Groups are claimed in order, so the one before is under way. */
+  private void inTurn(int group, Runnable task) {
+    if (group > 0) {
+      turns.get(group - 1).join();
+    }
+    task.run();
+    turns.get(group).complete(true);
   }
 }
