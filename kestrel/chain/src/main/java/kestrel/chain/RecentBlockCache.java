@@ -1,8 +1,6 @@
 package kestrel.chain;
 
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.StoredChain;
@@ -30,7 +28,6 @@ public final class RecentBlockCache implements StoredChain {
 
   private final Store store;
   private final BlockImporter importer;
-  private final Map<Hash, Block> unwritten = new ConcurrentHashMap<>();
 
   /** A new block is executed, served and shown to the pool, and need not be decoded for each. */
   private final HeldBlocks recent;
@@ -45,17 +42,11 @@ public final class RecentBlockCache implements StoredChain {
   }
 
   /** Makes the block findable at once, and returns the write that is still to be done. */
-  @SuppressWarnings("ReferenceEquality") // Two copies of a block are equal.
   public Runnable put(Block block) {
-    unwritten.put(block.hash(), block);
     recent.add(block);
     waiting.dropUpTo(store.finalized().number());
     waiting.add(block);
-    return () -> {
-      store.blocks().put(block);
-      // It may have been dropped and put again since, and that copy must stay until its own write.
-      unwritten.computeIfPresent(block.hash(), (_, held) -> held == block ? null : held);
-    };
+    return store.blocks().putLater(block);
   }
 
   /** A block's turn has come. Gives the start of a chain that waits for it. */
@@ -67,7 +58,7 @@ public final class RecentBlockCache implements StoredChain {
   }
 
   public @Nullable Block block(Hash hash) {
-    Block block = inMemory(hash);
+    Block block = recent.get(hash);
     return block != null ? block : store.blocks().block(hash);
   }
 
@@ -83,7 +74,7 @@ public final class RecentBlockCache implements StoredChain {
 
   @Override
   public @Nullable Header header(Hash hash) {
-    Block block = inMemory(hash);
+    Block block = recent.get(hash);
     return block != null ? block.header() : store.blocks().header(hash);
   }
 
@@ -123,10 +114,5 @@ public final class RecentBlockCache implements StoredChain {
       return null;
     }
     return importer.witness(block, authorOf(block.header()));
-  }
-
-  private @Nullable Block inMemory(Hash hash) {
-    Block block = unwritten.get(hash);
-    return block != null ? block : recent.get(hash);
   }
 }

@@ -123,6 +123,26 @@ class DurabilityTest {
     assertThat(validator.durable().number()).isEqualTo(2);
   }
 
+  /** The store's monitor is held for as long as the database keeps a writer waiting. */
+  @Test
+  void norBehindADatabaseThatHasStalled() {
+    network.runUntil(() -> validator.durable().number() == 8);
+    validator.threads().stick(DISK);
+
+    synchronized (validator.chain().store().blocks()) {
+      assertThat(CompletableFuture.runAsync(() -> network.runSlots(2)))
+          .succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    assertThat(votesSent())
+        .filteredOn(vote -> vote.ballot().target().number() == 10)
+        .extracting(vote -> vote.ballot().kind())
+        .contains(VoteKind.PREVOTE, VoteKind.PRECOMMIT);
+    assertThat(validator.durable().number()).isEqualTo(8);
+    validator.threads().stick();
+    network.runUntil(() -> validator.durable().number() > 10);
+  }
+
   @Test
   void dutiesGoOnWhileEveryOtherThreadIsStuck() {
     validator

@@ -390,6 +390,7 @@ public final class Store implements AutoCloseable {
 
   /** D3: durably saves the evidence of a divergence, after the blocks that it names. */
   public void saveDivergence(byte[] evidence) {
+    blocks.catchUp();
     chain.sync();
     divergence.save(evidence);
   }

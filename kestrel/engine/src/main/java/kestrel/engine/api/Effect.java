@@ -38,8 +38,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the state machines ask of the world. Each says which input answers it.
  *
- * <p>{@link Persist}, {@link Sign} and {@link Finalize} are the writes. At most one is outstanding,
- * and until it is answered no rule but Place fires, so a driver cannot get S3's order wrong.
+ * <p>{@link Persist}, {@link Sign} and {@link Finalize} are the writes. While one of the first two
+ * is outstanding no rule but Place fires, so a driver cannot get S3's order wrong. They may be asked
+ * for while a Finalize is outstanding, and should then not wait for it.
  */
 public sealed interface Effect {
   /**

@@ -482,7 +482,14 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     holder.beforeRules();
     heartbeats.confirmClock();
-    return writes.isIdle() && (writes.flush(holder) || fireLaterRule());
+    if (!writes.isIdle()) {
+      return false;
+    }
+    if (writes.isFinalizing()) {
+      return finalizing.isMoveRoutine()
+ && !progress.hasFinalityStalled() && (writes.flush(holder) || finalizing.mark() || takePart());
+    }
+    return writes.flush(holder) || fireLaterRule();
   }
 
   private boolean fireLaterRule() {

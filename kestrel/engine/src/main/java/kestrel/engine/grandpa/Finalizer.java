@@ -222,6 +222,18 @@ public final class Finalizer {
     return null;
   }
 
+  /**
+   * F10: whether votes need not wait while F is being stored. That is so unless a move that is due
+   * could change who may sign, by a new set or an echo, or the node might have to stop.
+   */
+  public boolean isMoveRoutine() {
+    return !tree.hasRejected()
+        && !expiry.hasExpired()
+        && next() instanceof LiveBlock due
+        && due.chain().stream()
+            .allMatch(header -> header.announcement() == null && header.echo().isEmpty());
+  }
+
   /** Moves F, and returns its mark. */
   public Justification finish(HeaderAdmission placement) {
     LiveBlock block = requireNonNull(pending, "nothing is being finalized");

@@ -14,15 +14,14 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
 
 /**
- * Keeps the disk's work in the order of S3 and F11 by having one write outstanding. Orders queue
+ * Keeps the disk's work in the order of S3 and F11 by having one write of each outstanding. Orders queue
  * meanwhile, and go to the signer as one batch, so twenty keys cost the syncs of one.
  */
 public final class WriteSequencer {
   private enum State {
     IDLE,
     PERSISTING,
-    SIGNING,
-    FINALIZING
+    SIGNING
   }
 
   private final VotePool votes;
@@ -32,6 +31,7 @@ public final class WriteSequencer {
 
   private List<SigningRequest> batch = List.of();
   private State state = State.IDLE;
+  private boolean isFinalizing;
 
   public WriteSequencer(VotePool votes, SavedHeaders saved, Outbox outbox) {
     this.votes = votes;
@@ -39,8 +39,13 @@ public final class WriteSequencer {
     this.outbox = outbox;
   }
 
+  /** Whether nothing is being saved or signed. */
   public boolean isIdle() {
     return state == State.IDLE;
+  }
+
+  public boolean isFinalizing() {
+    return isFinalizing;
   }
 
   /** S13.2: whether a claim has been drawn that is not yet durable. */
@@ -97,18 +102,19 @@ public final class WriteSequencer {
 
   public void signingFailed() {
     queued.clear();
-    if (state != State.FINALIZING) {
-      state = State.IDLE;
-    }
+    state = State.IDLE;
   }
 
   public void beginFinalizing(Effect.Finalize effect) {
-    move(State.IDLE, State.FINALIZING);
+    if (isFinalizing || !isIdle()) {
+      throw new IllegalStateException("F may not move while another write is outstanding");
+    }
+    isFinalizing = true;
     outbox.ask(effect);
   }
 
   public void finalized() {
-    move(State.FINALIZING, State.IDLE);
+    isFinalizing = false;
   }
 
   /** S3, step 1: the blocks that the two rounds and the new votes name. */

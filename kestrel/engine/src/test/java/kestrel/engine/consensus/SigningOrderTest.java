@@ -69,6 +69,36 @@ class SigningOrderTest {
   }
 
   @Test
+  void theNextRoundIsVotedInWhileFinalityIsBeingStored() {
+    Story story = new Story(4, 0);
+    story.finalizeNextSlot();
+    Header stored = story.finalizeNextSlot();
+    story.slowDown(Effect.Finalize.class::isInstance);
+    story.finalizeNextSlot();
+
+    Header second = story.finalizeNextSlot();
+
+    assertThat(story.finalized()).isEqualTo(stored);
+    assertThat(story.cast.getLast().ballot().target()).isEqualTo(second.id());
+    assertThat(story.effects(Effect.Persist.class).getLast().spare()).isEmpty();
+  }
+
+  @Test
+  void butNotWhileAChangeOfSetIs() {
+    Story story = new Story(4, 0);
+    story.finalizeNextSlot();
+    story.finalizeNextSlot();
+    story.slowDown(Effect.Finalize.class::isInstance);
+    story.changeSet(story.set);
+    int cast = story.cast.size();
+
+    story.nextBlock();
+    story.at(story.now + 4 * Story.T);
+
+    assertThat(story.cast).hasSize(cast);
+  }
+
+  @Test
   void twentyKeysShareOneBatchInAscendingOrder() {
     Story story = new Story(40, IntStream.range(0, 20).toArray());
     story.nextBlock();

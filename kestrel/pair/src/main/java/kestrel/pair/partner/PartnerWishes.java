@@ -319,6 +319,7 @@ final class PartnerWishes {
   private boolean isBusy() {
     return asks.isCheckingVotes()
         || !parts.writes().isIdle()
+        || parts.writes().isFinalizing()
         || claims.isReading()
         || tree.blocks().stream()
             .anyMatch(block -> block.status == BlockStatus.WHOLE && block.parent().isValid());

@@ -3,6 +3,8 @@ package kestrel.store.blocks;
 import static kestrel.store.disk.RocksDatabase.Table.BULK;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +68,7 @@ public final class BlockStore {
 
   private final RocksDatabase database;
   private final long historyBlocks;
+  private final Map<Hash, Block> unwritten = new ConcurrentHashMap<>();
   private volatile @Nullable Tip tip;
   private volatile @Nullable ChainParams params;
 
@@ -95,12 +98,31 @@ public final class BlockStore {
   /** The body must be the header's (E6). Does nothing if it is here, or the block not above F. */
   public synchronized void put(Block block) {
     Header header = block.header();
-    if (header.number() > finalized().number() && !isWhole(header.id())) {
+    if (header.number() > finalized().number() && !isWritten(header.id())) {
       database.write(batch -> {
         putUnfinalized(batch, header, true);
         batch.put(BULK, DatabaseKeys.of(BODY, header.id()), block.body().encode());
       });
     }
+  }
+
+  /**
+   * Makes the block findable at once, whatever holds up the database, and gives the {@link #put}
+   * that is still to be done.
+   */
+  @SuppressWarnings("ReferenceEquality") // Two copies of a block are equal.
+  public Runnable putLater(Block block) {
+    unwritten.put(block.hash(), block);
+    return () -> {
+      put(block);
+      // It may have been dropped and put again since, and that copy must stay until its own write.
+      unwritten.computeIfPresent(block.hash(), (_, held) -> held == block ? null : held);
+    };
+  }
+
+  /** Writes each block that waits for that. */
+  public void catchUp() {
+    unwritten.values().forEach(this::put);
   }
 
   /** F10: deletes those of these that are above F. Their states must have gone first. */
@@ -126,10 +148,15 @@ public final class BlockStore {
   }
 
   public @Nullable Header header(Hash hash) {
-    return database.read(RECORDS, DatabaseKeys.of(HEADER, hash), Header::read);
+    return unwritten.get(hash) instanceof Block held
+        ? held.header()
+        : database.read(RECORDS, DatabaseKeys.of(HEADER, hash), Header::read);
   }
 
   public @Nullable Block block(Hash hash) {
+    if (unwritten.get(hash) instanceof Block held) {
+      return held;
+    }
     Header header = header(hash);
     if (header == null || (header.number() > 0 && header.number() < forgottenBelow)) {
       return null;
@@ -303,6 +330,12 @@ public final class BlockStore {
 
   /** Whether the block is above F and its body is here. */
   public boolean isWhole(BlockId block) {
+    return unwritten.containsKey(block.hash())
+        ? block.number() > finalized().number()
+        : isWritten(block);
+  }
+
+  private boolean isWritten(BlockId block) {
     return Boolean.TRUE.equals(mark(block));
   }
 
@@ -360,6 +393,11 @@ public final class BlockStore {
   }
 
   private synchronized void moveTo(List<FinalHeader> chain, boolean skips) {
+    for (FinalHeader each : chain) {
+      if (unwritten.get(each.header().hash()) instanceof Block held) {
+        put(held);
+      }
+    }
     FinalHeader last = chain.getLast();
     Set<Hash> kept = new HashSet<>();
     chain.forEach(block -> kept.add(block.header().hash()));

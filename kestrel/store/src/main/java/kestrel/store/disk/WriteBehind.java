@@ -28,12 +28,17 @@ public final class WriteBehind implements AutoCloseable {
   }
 
   public CompletableFuture<Void> submit(Runnable work) {
+    return submit(1, work);
+  }
+
+  /** The work counts as so many of those that may wait. */
+  public CompletableFuture<Void> submit(int weight, Runnable work) {
     check();
-    room.acquireUninterruptibly();
+    room.acquireUninterruptibly(weight);
     try {
-      return CompletableFuture.runAsync(() -> run(work), threads);
+      return CompletableFuture.runAsync(() -> run(weight, work), threads);
     } catch (RejectedExecutionException e) {
-      room.release();
+      room.release(weight);
       throw new LocalFault("the store is closed", e);
     }
   }
@@ -48,7 +53,7 @@ public final class WriteBehind implements AutoCloseable {
     };
   }
 
-  private void run(Runnable work) {
+  private void run(int weight, Runnable work) {
     try {
       if (failure == null) {
         work.run();
@@ -56,7 +61,7 @@ public final class WriteBehind implements AutoCloseable {
     } catch (RuntimeException | Error e) {
       failure = e;
     } finally {
-      room.release();
+      room.release(weight);
     }
   }
 

@@ -34,8 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Which blocks have a state: F and its valid descendants in memory, and history on disk. */
 public final class StateStore implements BlockUpkeep.States, AutoCloseable {
-  /** How many blocks' rows may wait in memory for the disk. */
+  /** So many blocks' rows may wait in memory for the disk, however large. */
   private static final int MAX_UNWRITTEN = 4;
+
+  /**
+   * More may, up to so many, while they fit in one of the database's buffers. So votes go on while
+   * it puts its writers to sleep.
+   */
+  private static final int MAX_SMALL_UNWRITTEN = 64;
 
   private static final char MADE_BY = 'M';
 
@@ -58,7 +64,7 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   private final LayerRecords records;
   private final StatePruner history;
   private final EarlySync syncs;
-  private final WriteBehind writer = new WriteBehind("state-writer", 1, MAX_UNWRITTEN);
+  private final WriteBehind writer = new WriteBehind("state-writer", 1, MAX_SMALL_UNWRITTEN);
 
   /** One block's file need not wait for another's sync. The writer names them in order. */
   private final WriteBehind filers = new WriteBehind("state-filer", MAX_UNWRITTEN, MAX_UNWRITTEN);
@@ -205,9 +211,14 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
     Supplier<Consumer<RocksDatabase.Batch>> prepared = filers.supply(() -> rows.prepare(added));
     AtomicLong write = new AtomicLong();
     CompletableFuture<Void> written =
-        writer.submit(() -> write.set(write(header.id(), topRow, added, prepared)));
+        writer.submit(weightOf(added), () -> write.set(write(header.id(), topRow, added, prepared)));
     live.put(header.hash(), new Layer(header, topRow, written, write));
     return true;
+  }
+
+  private int weightOf(NewRows added) {
+    long share = Math.ceilDiv(added.bytes() * MAX_SMALL_UNWRITTEN, rows.options().bufferBytes());
+    return Math.clamp(share, 1, MAX_SMALL_UNWRITTEN / MAX_UNWRITTEN);
   }
 
   private long write(
