@@ -224,14 +224,21 @@ public final class Finalizer {
 
   /**
    * F10: whether votes need not wait while F is being stored. That is so unless a move that is due
-   * could change who may sign, by a new set or an echo, or the node might have to stop.
+   * could change who may sign, by a new set or an echo, or would move the head, or the node
+   * might have to stop.
    */
   public boolean isMoveRoutine() {
     return !tree.hasRejected()
         && !expiry.hasExpired()
         && next() instanceof LiveBlock due
+        && tree.head().isAtOrAbove(due)
         && due.chain().stream()
             .allMatch(header -> header.announcement() == null && header.echo().isEmpty());
+  }
+
+  /** Where F will be once the move that is being stored, and any that is due, are done. */
+  public LiveBlock destination() {
+    return pending != null && next() instanceof LiveBlock due ? due : tree.finalized();
   }
 
   /** Moves F, and returns its mark. */

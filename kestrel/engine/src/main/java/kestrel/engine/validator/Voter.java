@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,6 +25,10 @@ public final class Voter {
   private final long gossipMillis;
   private final long slotMillis;
   private final BlockTree tree;
+
+  /** F, or the block that it is about to be while a move is stored (F10). */
+  private final Supplier<LiveBlock> finalized;
+
   private final VotePool votes;
   private final LocalValidators keys;
   private final ShadowVoter shadow;
@@ -41,6 +46,7 @@ public final class Voter {
   public Voter(
       ChainParams params,
       BlockTree tree,
+      Supplier<LiveBlock> finalized,
       VotePool votes,
       LocalValidators keys,
       ShadowVoter shadow,
@@ -48,6 +54,7 @@ public final class Voter {
     this.gossipMillis = params.gossipMillis();
     this.slotMillis = params.slotMillis();
     this.tree = tree;
+    this.finalized = finalized;
     this.votes = votes;
     this.keys = keys;
     this.shadow = shadow;
@@ -85,8 +92,8 @@ public final class Voter {
     return true;
   }
 
-  private static boolean isWorthAVote(@Nullable LiveBlock block) {
-    return block != null && block.isValid() && !block.isFinalized();
+  private boolean isWorthAVote(@Nullable LiveBlock block) {
+    return block != null && block.isValid() && !finalized.get().isAtOrAbove(block);
   }
 
   /** As the round's primary, names the last round's estimate if that is not final (F9, Propose). */
@@ -94,7 +101,7 @@ public final class Voter {
     LiveBlock estimate = lastRound().estimate();
     Key primary = votes.primary(round());
     return wokeMillis != ASLEEP
-        && !estimate.isFinalized()
+        && !finalized.get().isAtOrAbove(estimate)
         && estimate.isEligible()
         && castByOwnKeys(
             VoteCause.PRIMARY,
@@ -118,7 +125,7 @@ public final class Voter {
     if (thisRound().completable()) {
       return VoteCause.COMPLETABLE;
     }
-    if (candidate != lastRound().estimate() && tree.finalized().number() > h2 && !awaitsRival) {
+    if (candidate != lastRound().estimate() && finalized.get().number() > h2 && !awaitsRival) {
       return VoteCause.NEW_BLOCK;
     }
     return nowMillis >= prevoteMillis() ? VoteCause.TIMER : null;
@@ -155,7 +162,7 @@ public final class Voter {
     if (round.prevotesSettled()) {
       return VoteCause.PREVOTES_SETTLED;
     }
-    if (tree.finalized().number() > h1 && round.splitIsEvident()) {
+    if (finalized.get().number() > h1 && round.splitIsEvident()) {
       return VoteCause.SPLIT;
     }
     return nowMillis >= precommitMillis() ? VoteCause.TIMER : null;
@@ -229,7 +236,7 @@ public final class Voter {
     votes.enterRound(round);
     h2 = h1;
     h1 = h0;
-    h0 = tree.finalized().number();
+    h0 = finalized.get().number();
     wokeMillis = ASLEEP;
   }
 
@@ -243,7 +250,7 @@ public final class Voter {
 
   /** With short slots prevotes often split, and members that are down will never settle that. */
   private long precommitMillis() {
-    boolean isAdvancing = tree.finalized().number() > h2;
+    boolean isAdvancing = finalized.get().number() > h2;
     return wokeMillis + (isAdvancing ? Math.min(slotMillis, 4 * gossipMillis) : 4 * gossipMillis);
   }
 

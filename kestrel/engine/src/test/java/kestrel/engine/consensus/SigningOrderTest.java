@@ -81,6 +81,9 @@ class SigningOrderTest {
     assertThat(story.finalized()).isEqualTo(stored);
     assertThat(story.cast.getLast().ballot().target()).isEqualTo(second.id());
     assertThat(story.effects(Effect.Persist.class).getLast().spare()).isEmpty();
+    int cast = story.cast.size();
+    story.at(story.now + 3 * Story.T);
+    assertThat(story.cast).as("votes for what is as good as final").hasSize(cast);
   }
 
   @Test
