@@ -39,6 +39,10 @@
       <artifactId>rocksdbjni</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-trie</artifactId>
       <version>${project.version}</version>

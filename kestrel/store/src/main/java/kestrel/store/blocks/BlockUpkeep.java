@@ -3,6 +3,9 @@ package kestrel.store.blocks;
 import static java.util.Objects.requireNonNull;
 import static kestrel.store.blocks.BlockStore.JUSTIFIED_SPAN;
 
+import org.slf4j.event.Level;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +41,8 @@ public final class BlockUpkeep implements AutoCloseable {
     void forgetEventsBelow(long number);
   }
 
+  private static final Logger log = LoggerFactory.getLogger(BlockUpkeep.class);
+
   /** Bounds one write, when an archive stops being one. */
   private static final int MAX_FORGOTTEN_AT_ONCE = 128 * JUSTIFIED_SPAN;
 
@@ -66,7 +71,7 @@ public final class BlockUpkeep implements AutoCloseable {
     this.database = database;
     this.states = states;
     this.keptBodies = options.keptBodies();
-    this.room = new HistoryRoom(options.historyBytes(), freeBytes);
+    this.room = new HistoryRoom(options.historyBytes(), freeBytes, this::tell);
     this.isArchive = options.historyBlocks() == StoreOptions.ARCHIVE;
     this.index =
         finder(
@@ -152,10 +157,15 @@ public final class BlockUpkeep implements AutoCloseable {
     return true;
   }
 
+  /** It is news only until the first has gone. */
+  private void tell(String ofForgetting) {
+    log.atLevel(blocks.forgottenBelow() == 0 ? Level.WARN : Level.INFO).log(ofForgetting);
+  }
+
   private long keptFrom(long oldestState) {
     long bytesEach = blocks.bytesPerBlock() + states.eventBytesPerBlock();
-    long heldBytes = bytesEach * (blocks.finalized().number() - blocks.oldest());
-    long kept = Math.max(blocks.blocksIn(keptBodies), room.bytes(heldBytes) / bytesEach);
+    long held = blocks.finalized().number() - blocks.oldest();
+    long kept = room.blocks(held, bytesEach, blocks.blocksIn(keptBodies));
     long wanted = Math.min(blocks.finalized().number() - kept, oldestNeeded.getAsLong());
     long number = Math.clamp(wanted, 0, oldestState);
     return number - number % JUSTIFIED_SPAN;

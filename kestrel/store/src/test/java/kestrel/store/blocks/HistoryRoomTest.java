@@ -2,33 +2,34 @@ package kestrel.store.blocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryRoomTest {
-  private static final long NO_LIMIT = 1 << 20;
+  /** A block of 2,000 payments, and the fast preset's least number of them. */
+  private static final long BLOCK_BYTES = 460_000;
 
-  @Test
-  void aWholeLockOfFullBlocksStaysWhileTheDiskHasRoom() {
-    assertThat(roomGib(NO_LIMIT, 110, 80)).isGreaterThan(110);
-  }
+  private static final long LEAST_BLOCKS = 9600;
+  private static final long NO_LIMIT = 1L << 50;
 
-  @Test
-  void oldBlocksGiveWayWhenSomethingElseFillsTheDisk() {
-    assertThat(roomGib(NO_LIMIT, 110, 54)).isEqualTo(100);
-  }
+  private final List<Long> heldAtWarnings = new ArrayList<>();
+  private long held;
 
-  @Test
-  void fiveDaysStayOnADiskThatIsNearlyFull() {
-    assertThat(roomGib(NO_LIMIT, 25, 1)).isEqualTo(20);
-  }
+  @ParameterizedTest
+  @CsvSource({"10, 5", "16, 8", "60, 40", "100, 64", "1000, 64"})
+  void twoWeeksAtFullRateLeaveRoomOnAnyDiskAndWarnWellBeforeABlockGoes(long diskGib, long freeGib) {
+    HistoryRoom room =
+        new HistoryRoom(
+            NO_LIMIT, () -> (diskGib << 30) - held * BLOCK_BYTES, _ -> heldAtWarnings.add(held));
 
-  @Test
-  void theOperatorsLimitHoldsOnAnyDisk() {
-    assertThat(roomGib(5, 110, 1000)).isEqualTo(5);
-    assertThat(roomGib(0, 110, 1)).isZero();
-  }
+    for (long made = 0; made < 14 * 172_800; made += BlockStore.JUSTIFIED_SPAN) {
+      held += BlockStore.JUSTIFIED_SPAN;
+      held = Math.min(held, room.blocks(held, BLOCK_BYTES, LEAST_BLOCKS));
+    }
 
-  private static long roomGib(long maxGib, long heldGib, long freeGib) {
-    return new HistoryRoom(maxGib << 30, () -> freeGib << 30).bytes(heldGib << 30) >> 30;
+    assertThat((diskGib << 30) - held * BLOCK_BYTES >> 30).isEqualTo(freeGib);
+    assertThat(heldAtWarnings).singleElement().matches(atWarning -> atWarning < held * 0.8);
   }
 }
