@@ -411,10 +411,10 @@ class BlockImporterTest {
     Runnable write = warm.put(block);
     assertThat(warm.header(block.hash())).isEqualTo(block.header());
     assertThat(warm.body(block.hash())).isEqualTo(block.body());
-    assertThat(cold.body(block.hash())).isNull();
-    assertThat(cold.witness(block.hash())).isNull();
+    assertThat(store.unfinalized()).isEmpty();
 
     write.run();
+    assertThat(store.unfinalized()).hasSize(1);
     assertThat(cold.header(block.hash())).isEqualTo(block.header());
     assertThat(cold.body(block.hash())).isEqualTo(block.body());
     assertThat(cold.witness(block.hash())).extracting(Witness::author).isEqualTo(AUTHOR);

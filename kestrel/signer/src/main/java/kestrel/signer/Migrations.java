@@ -113,7 +113,7 @@ final class Migrations {
         && contents.records().stream().anyMatch(Migrations::lacksProof)) {
       file.rewrite(
           contents.records().stream()
-              .map(record -> ScaleReader.decode(record, Migrations::readSave).encode())
+              .map(record -> ScaleReader.decode(record, Migrations::readSave).encode(null))
               .toList());
     }
   }
@@ -134,7 +134,9 @@ final class Migrations {
 
   private static boolean lacksProof(byte[] record) {
     try {
-      ScaleReader.decode(record, RoundsLog.Save::read);
+      if (record[0] != RoundsLog.Save.CHANGED) {
+        RoundsLog.Save.decode(record, null);
+      }
       return false;
     } catch (DecodeException _) {
       return true;

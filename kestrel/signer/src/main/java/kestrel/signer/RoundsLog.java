@@ -54,14 +54,33 @@ public final class RoundsLog {
   }
 
   /** One record of a file. Only the last of a save has the rounds. */
-  record Save(@Nullable SavedRounds rounds, List<SavedBlock> blocks) implements Encodable {
-    static Save read(ScaleReader in) {
-      return new Save(in.option(SavedRounds::read), in.list(SavedBlock::read));
+  record Save(@Nullable SavedRounds rounds, List<SavedBlock> blocks) {
+    /** In place of the tag of the optional rounds, for a {@link RoundsChange}. */
+    static final byte CHANGED = 2;
+
+    /**
+     * @param before the last rounds in the file so far
+     */
+    static Save decode(byte[] record, @Nullable SavedRounds before) {
+      return ScaleReader.decode(
+          record,
+          in -> {
+            if (before == null || record[0] != CHANGED) {
+              return new Save(in.option(SavedRounds::read), in.list(SavedBlock::read));
+            }
+            in.u8();
+            return new Save(RoundsChange.read(in, before), in.list(SavedBlock::read));
+          });
     }
 
-    @Override
-    public void write(ScaleWriter out) {
-      out.option(rounds, ScaleWriter::put).list(blocks, ScaleWriter::put);
+    byte[] encode(@Nullable SavedRounds before) {
+      ScaleWriter out = new ScaleWriter();
+      if (rounds == null || before == null) {
+        out.option(rounds, ScaleWriter::put);
+      } else {
+        RoundsChange.write(out.u8(CHANGED), before, rounds);
+      }
+      return out.list(blocks, ScaleWriter::put).toBytes();
     }
   }
 
@@ -79,6 +98,9 @@ public final class RoundsLog {
 
   /** Null until the first save, because nothing may be appended after a torn record. */
   private @Nullable RecordFile current;
+
+  /** The last rounds in that file. */
+  private @Nullable SavedRounds inCurrent;
 
   private long currentBytes;
   private boolean maySaveAhead;
@@ -196,9 +218,13 @@ public final class RoundsLog {
       warnings.add(file + " is damaged. The node goes on, but check the disk");
     }
     List<SavedBlock> saved = new ArrayList<>();
+    SavedRounds inFile = null;
     for (byte[] record : contents.records()) {
-      Save save = ScaleReader.decode(record, Save::read);
-      rounds = save.rounds == null ? rounds : save.rounds;
+      Save save = Save.decode(record, inFile);
+      if (save.rounds != null) {
+        inFile = save.rounds;
+        rounds = inFile;
+      }
       saved.addAll(save.blocks);
     }
     return saved;
@@ -216,15 +242,18 @@ public final class RoundsLog {
   }
 
   private void write(@Nullable SavedRounds latest, List<SavedBlock> batch) throws IOException {
-    byte[] record = new Save(latest, batch).encode();
-    if (current == null || currentBytes >= FILE_BYTES) {
+    RecordFile open = currentBytes < FILE_BYTES ? current : null;
+    inCurrent = open == null ? null : inCurrent;
+    byte[] record = new Save(latest, batch).encode(inCurrent);
+    if (open == null) {
       files.add(files.isEmpty() ? 1 : files.last() + 1);
       current = fileAt(files.last());
       currentBytes = 0;
       current.rewrite(record);
     } else {
-      current.append(record);
+      open.append(record);
     }
+    inCurrent = latest == null ? inCurrent : latest;
     currentBytes += record.length;
     batch.forEach(block -> note(block, files.last()));
   }

@@ -187,6 +187,33 @@ class RoundsLogTest {
   }
 
   @Test
+  void aVoteIsWrittenOnceInAFileAndEverySaveComesBackWhole() throws IOException {
+    RoundsLog log = RoundsLog.open(disk, _ -> {});
+    Justification handover = new Justification(1, header(1).id(), List.of(), List.of());
+    List<Vote> votes = new ArrayList<>();
+    for (int save = 1; save <= 40; save++) {
+      for (int voter = 0; voter < 100; voter++) {
+        Ballot ballot = new Ballot(new Position(1, save), VoteKind.PREVOTE, header(voter).id());
+        votes.addFirst(new Vote(ballot, Key.fromBytes(new byte[32]), BLANK));
+      }
+      votes.subList(Math.min(400, votes.size()), votes.size()).clear();
+      Justification latest = new Justification(save, header(save).id(), List.of(), List.of());
+      SavedRounds rounds =
+          new SavedRounds(
+              0, new Position(1, save), List.copyOf(votes), new FinalityProof(handover, latest));
+      Body body = save <= 20 ? Body.EMPTY : LARGE;
+      log.saveAhead(header(save), _ -> body);
+      log.save(rounds, List.of(), List.of(), _ -> null);
+
+      assertThat(reopen().rounds()).isEqualTo(rounds);
+      if (save == 10) {
+        assertThat(disk.read("rounds-1")).hasSizeLessThan(1200 * votes.getFirst().encode().length);
+      }
+    }
+    assertThat(disk.names()).contains("rounds-2");
+  }
+
+  @Test
   void oneBlockIsSavedAheadOfEachSave() throws IOException {
     RoundsLog log = reopen();
     log.saveAhead(header(1), _ -> LARGE);
