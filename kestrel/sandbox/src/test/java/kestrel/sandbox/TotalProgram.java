@@ -27,11 +27,11 @@ public final class TotalProgram {
             .i64(key)
             .i64(Instance.span(32, Long.BYTES))
             .call(ModuleSource.indexOf(HostFunction.SET));
-    return        new ModuleSource()
-            .data(0, new byte[] {0, 0, 0, 15, 0, 0, 0, 0, 0, 0})
-            .data(16, key())
-            .entry("Tessera_admit", code().i64(Instance.span(0, 10)))
-            .entry("Tessera_dispatch", add.i64(Instance.span(0, 1)))
-            .toBytes();
+    return new ModuleSource()
+        .data(0, new byte[] {0, 0, 0, 15, 0, 0, 0, 0, 0, 0})
+        .data(16, key())
+        .entry("Tessera_admit", code().i64(Instance.span(0, 10)))
+        .entry("Tessera_dispatch", add.i64(Instance.span(0, 1)))
+        .toBytes();
   }
 }

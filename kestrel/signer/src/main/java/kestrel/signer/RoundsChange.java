@@ -2,7 +2,6 @@ package kestrel.signer;
 
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
@@ -16,7 +15,8 @@ import kestrel.protocol.vote.Vote;
 
 /**
  * Saved rounds, written in terms of those before them in the same file. A vote or a justification
- * is in up to four saves, and all but the first give only its place in the last one, counted from 1.
+ * is in up to four saves, and all but the first give only its place in the last one, counted from
+ * 1.
  */
 final class RoundsChange {
   private static final int FOLLOWS_IN_FULL = 0;
@@ -24,8 +24,9 @@ final class RoundsChange {
   private RoundsChange() {}
 
   static void write(ScaleWriter out, SavedRounds before, SavedRounds after) {
-    Map<Encodable, Integer> places = new IdentityHashMap<>(before.votes().size());
-    for (List<? extends Encodable> items : List.of(before.votes(), before.proof().justifications())) {
+    IdentityHashMap<Encodable, Integer> places = new IdentityHashMap<>(before.votes().size());
+    for (List<? extends Encodable> items :
+        List.of(before.votes(), before.proof().justifications())) {
       for (int i = 0; i < items.size(); i++) {
         places.put(items.get(i), i + 1);
       }
@@ -47,7 +48,7 @@ final class RoundsChange {
         new FinalityProof(in.option(proof), in.option(proof)));
   }
 
-  private static void write(ScaleWriter out, Encodable item, Map<Encodable, Integer> places) {
+  private static void write(ScaleWriter out, Encodable item, IdentityHashMap<Encodable, Integer> places) {
     int place = places.getOrDefault(item, FOLLOWS_IN_FULL);
     out.compact(place);
     if (place == FOLLOWS_IN_FULL) {

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * What the state machines ask of the world. Each says which input answers it.
  *
  * <p>{@link Persist}, {@link Sign} and {@link Finalize} are the writes. While one of the first two
- * is outstanding no rule but Place fires, so a driver cannot get S3's order wrong. They may be asked
- * for while a Finalize is outstanding, and should then not wait for it.
+ * is outstanding no rule but Place fires, so a driver cannot get S3's order wrong. They may be
+ * asked for while a Finalize is outstanding, and should then not wait for it.
  */
 public sealed interface Effect {
   /**

@@ -148,7 +148,8 @@ public final class Consensus implements SyncView, SyncInputs {
     budget = new LiveHeaderBudget(genesis, limits, tree, clock, this::isNeeded, outbox);
     bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked, this::decidedNumber);
     executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
-    voting = new Voter(genesis.params(), tree, finalizing::destination, votes, keys, shadow, outbox);
+    voting =
+        new Voter(genesis.params(), tree, finalizing::destination, votes, keys, shadow, outbox);
     holder =
         newHolder.apply(
             new KeyHolder.Parts(
@@ -428,7 +429,8 @@ public final class Consensus implements SyncView, SyncInputs {
       keys.noteSetChanged(before);
       turns.noteSetChanged();
       heartbeats.noteSetChanged();
-      voting = new Voter(genesis.params(), tree, finalizing::destination, votes, keys, shadow, outbox);
+      voting =
+          new Voter(genesis.params(), tree, finalizing::destination, votes, keys, shadow, outbox);
       holdSavedVotes();
     }
   }
@@ -487,7 +489,8 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     if (writes.isFinalizing()) {
       return finalizing.isMoveRoutine()
- && !progress.hasFinalityStalled() && (writes.flush(holder) || finalizing.mark() || takePart());
+          && !progress.hasFinalityStalled()
+          && (writes.flush(holder) || finalizing.mark() || takePart());
     }
     return writes.flush(holder) || fireLaterRule();
   }

@@ -224,8 +224,8 @@ public final class Finalizer {
 
   /**
    * F10: whether votes need not wait while F is being stored. That is so unless a move that is due
-   * could change who may sign, by a new set or an echo, or would move the head, or the node
-   * might have to stop.
+   * could change who may sign, by a new set or an echo, or would move the head, or the node might
+   * have to stop.
    */
   public boolean isMoveRoutine() {
     return !tree.hasRejected()

@@ -1,9 +1,9 @@
 package kestrel.engine.validator;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Outbox;
 import kestrel.engine.api.VoteCause;

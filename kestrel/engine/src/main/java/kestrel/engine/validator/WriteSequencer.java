@@ -14,8 +14,8 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
 
 /**
- * Keeps the disk's work in the order of S3 and F11 by having one write of each outstanding. Orders queue
- * meanwhile, and go to the signer as one batch, so twenty keys cost the syncs of one.
+ * Keeps the disk's work in the order of S3 and F11 by having one write of each outstanding. Orders
+ * queue meanwhile, and go to the signer as one batch, so twenty keys cost the syncs of one.
  */
 public final class WriteSequencer {
   private enum State {

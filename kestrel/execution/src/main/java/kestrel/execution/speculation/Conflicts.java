@@ -1,11 +1,11 @@
 package kestrel.execution.speculation;
 
-import java.util.concurrent.Executor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import kestrel.execution.host.KnownKey;
 import kestrel.execution.host.StorageKey;
 import kestrel.execution.host.StorageOverlay;

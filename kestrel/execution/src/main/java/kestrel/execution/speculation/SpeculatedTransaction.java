@@ -1,11 +1,11 @@
 package kestrel.execution.speculation;
 
-import kestrel.execution.speculation.CallRecording.Kind;
-import kestrel.execution.speculation.CallRecording.Access;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import kestrel.execution.speculation.CallRecording.Access;
+import kestrel.execution.speculation.CallRecording.Kind;
 import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ public record SpeculatedTransaction(
 
   private static Access firstAt(byte[] key, List<Access> accesses) {
     int at = 0;
-    while (accesses.get(at).kind() == Kind.NEXT_KEY || !Arrays.equals(accesses.get(at).key(), key)) {
+    while (accesses.get(at).kind() == Kind.NEXT_KEY
+        || !Arrays.equals(accesses.get(at).key(), key)) {
       at++;
     }
     return accesses.get(at);

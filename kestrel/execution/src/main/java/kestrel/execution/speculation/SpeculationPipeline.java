@@ -1,6 +1,5 @@
 package kestrel.execution.speculation;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands out transactions in order, while other threads try those still to come, so that the real

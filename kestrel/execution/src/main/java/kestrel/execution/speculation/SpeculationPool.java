@@ -204,11 +204,15 @@ public final class SpeculationPool {
       Conflicts conflicts,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
     return started(
-        scout, new SpeculationPipeline(transactions, explore), conflicts, workers.getMaximumPoolSize());
+        scout,
+        new SpeculationPipeline(transactions, explore),
+        conflicts,
+        workers.getMaximumPoolSize());
   }
 
   /** The block's own thread takes a group too. */
-  private SpeculationPipeline started(Speculator scout, SpeculationPipeline ahead, Conflicts conflicts, int threads) {
+  private SpeculationPipeline started(
+      Speculator scout, SpeculationPipeline ahead, Conflicts conflicts, int threads) {
     if (cores > 1) {
       ahead.resolveWith(conflicts);
       int groups = ahead.groupsIn(scout.context().params().maxTransactions());

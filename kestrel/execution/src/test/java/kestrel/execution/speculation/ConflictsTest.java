@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static kestrel.execution.host.Storage.Meter.FREE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import kestrel.sandbox.TotalProgram;
 import java.util.List;
 import java.util.stream.IntStream;
 import kestrel.crypto.Key;
@@ -19,6 +18,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.sandbox.TotalProgram;
 import kestrel.trie.KeyValue;
 import kestrel.trie.State;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,8 @@ class ConflictsTest {
       ahead.forEachRemaining(trial -> assertThat(replays(trial)).isTrue());
     }
 
-    assertThat(new ScaleReader(requireNonNull(block.get(TotalProgram.key(), FREE))).u64()).isEqualTo(500 * TotalProgram.STEP);
+    assertThat(new ScaleReader(requireNonNull(block.get(TotalProgram.key(), FREE))).u64())
+        .isEqualTo(500 * TotalProgram.STEP);
   }
 
   @Test
@@ -61,7 +62,8 @@ class ConflictsTest {
 
   private boolean replays(SpeculatedTransaction trial) {
     CallRecording call = requireNonNull(trial.dispatch());
-    return call.replay(call.program(), call.entry(), call.input(), Scribe.FUEL_LIMIT, block) != null;
+    return call.replay(call.program(), call.entry(), call.input(), Scribe.FUEL_LIMIT, block)
+        != null;
   }
 
   private static List<Transaction> transactions(int from, int until) {

@@ -3,13 +3,13 @@ package kestrel.store.blocks;
 import static kestrel.store.disk.RocksDatabase.Table.BULK;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import kestrel.crypto.Hash;

@@ -3,9 +3,6 @@ package kestrel.store.blocks;
 import static java.util.Objects.requireNonNull;
 import static kestrel.store.blocks.BlockStore.JUSTIFIED_SPAN;
 
-import org.slf4j.event.Level;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +18,9 @@ import kestrel.store.blocks.TransactionIndex.Letters;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.WriteBehind;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** The thread that follows F: it indexes new blocks' transactions, and forgets old blocks. */
 public final class BlockUpkeep implements AutoCloseable {

@@ -230,7 +230,8 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
     Supplier<Consumer<RocksDatabase.Batch>> prepared = filers.supply(() -> rows.prepare(added));
     AtomicLong write = new AtomicLong();
     CompletableFuture<Void> written =
-        writer.submit(weightOf(added), () -> write.set(write(header.id(), topRow, added, prepared)));
+        writer.submit(
+            weightOf(added), () -> write.set(write(header.id(), topRow, added, prepared)));
     live.put(header.hash(), new Layer(header, topRow, written, write));
     return true;
   }
