@@ -48,7 +48,8 @@ final class RoundsChange {
         new FinalityProof(in.option(proof), in.option(proof)));
   }
 
-  private static void write(ScaleWriter out, Encodable item, IdentityHashMap<Encodable, Integer> places) {
+  private static void write(
+      ScaleWriter out, Encodable item, IdentityHashMap<Encodable, Integer> places) {
     int place = places.getOrDefault(item, FOLLOWS_IN_FULL);
     out.compact(place);
     if (place == FOLLOWS_IN_FULL) {
