@@ -184,7 +184,7 @@ test("an author that runs out of time still has last places", async (context) =>
       rules.push(null);
       millis++;
     }
-    return { rules };
+    return rules;
   }
   const thread = {
     baseOf: () => ({}),
