@@ -41,7 +41,7 @@ final class HistoryRoom {
           ("This node holds %d finalized blocks, and forgets the oldest beyond about %d (%d MiB). To"
                   + " keep more, give it a larger disk, or see storage.history_gib and"
                   + " storage.archive in docs/operating.md")
-              .formatted(held, kept, kept * bytesEach >> 20));
+              .formatted(held, kept, (kept * bytesEach) >> 20));
     }
     return kept;
   }

@@ -29,7 +29,7 @@ class HistoryRoomTest {
       held = Math.min(held, room.blocks(held, BLOCK_BYTES, LEAST_BLOCKS));
     }
 
-    assertThat((diskGib << 30) - held * BLOCK_BYTES >> 30).isEqualTo(freeGib);
+    assertThat(((diskGib << 30) - held * BLOCK_BYTES) >> 30).isEqualTo(freeGib);
     assertThat(heldAtWarnings).singleElement().matches(atWarning -> atWarning < held * 0.8);
   }
 }
