@@ -1,5 +1,5 @@
 import { Amount } from "./amount";
-import { AccountId, addressOf, span } from "./bytes";
+import { AccountId, addressOf, lengthOf, span } from "./bytes";
 import { Event, Events } from "./events";
 import { clear, malloc, set, Span } from "./host";
 import { ABSENT, get, getU32, Keys, setU32 } from "./storage";
@@ -12,6 +12,14 @@ const INFO_SIZE: u32 = 80;
 const PROVIDERS_OFFSET: usize = 8;
 const FREE_OFFSET: usize = 16;
 const RESERVED_OFFSET: usize = 32;
+
+/** The free and reserved money of a stored account. A genesis may hold other values under its prefix. */
+export function balanceIn(info: Span): Amount {
+  if (lengthOf(info) != INFO_SIZE) return new Amount();
+  const balance = Amount.at(addressOf(info) + FREE_OFFSET).clone();
+  balance.add(Amount.at(addressOf(info) + RESERVED_OFFSET));
+  return balance;
+}
 
 /** An account as read from storage. Changes stay in memory until `save`. */
 @unmanaged

@@ -2,13 +2,14 @@ import { Account } from "./accounts";
 import { Amount } from "./amount";
 import { Bid } from "./bid";
 import { ACCOUNT_ID_SIZE } from "./bytes";
-import { CallFuel } from "./calls";
 import { Context } from "./context";
 import { Span } from "./host";
 import { Reader } from "./reader";
 import { Finding, Report, UNSIGNED_VERSION_4 } from "./reports";
+import { Sponsored } from "./sponsored";
 import { ABSENT } from "./storage";
 import { readVersion, Transaction } from "./transaction";
+import { CallFuel } from "./weights";
 import { Writer } from "./writer";
 
 /** Well under the full preset's `block_fuel`, so that whatever a pool holds fits some block. */
@@ -41,6 +42,8 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   const eraHash = transaction.eraHash(context);
   if (eraHash == ABSENT) return refuse("era");
   if (!transaction.isSigned(context.genesisHash, eraHash)) return refuse("signature");
+  const sponsored = fuel.isSponsored ? Sponsored.of(transaction) : null;
+  if (sponsored && !sponsored.isSignedFor(transaction.sender, context)) return refuse("signature");
 
   const account = new Account(transaction.sender);
   if (!account.exists) return refuse("account");
@@ -53,7 +56,7 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
 
   const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
   if (purpose == Purpose.Pool) {
-    const priority = bid.priority(fuel.transfers > 0);
+    const priority = bid.priority(fuel.paths > 0);
     answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(priority);
     if (transaction.isMortal) answer.u64(transaction.lastBlock(context));
     return answer.written();
@@ -62,6 +65,7 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   account.nonce += 1;
   account.free.subtract(fee);
   account.save();
+  if (sponsored) sponsored.useNonce(transaction, context);
   answer.u64(fuel.limit).compact(NOTE_SIZE).accountId(account.id).u64(fee.low).u64(transaction.tip);
   return answer.u8(u32(bid.isCurrent())).u32(length).written();
 }

@@ -1,12 +1,12 @@
 // What a transaction pays, and how it ranks. Both follow from the price at its era's birth, which its
 // signature covers, so no later flood can make it cost more. Nor can an upgrade, if it is mortal.
 
-import { TRANSFER_FUEL } from "./calls";
 import { Context } from "./context";
 import { baseFee, signedBaseFee } from "./fees";
 import { pace } from "./params";
 import { BASE_MULTIPLIER, multiplierOf, Price, stepOf } from "./price";
 import { Transaction } from "./transaction";
+import { TRANSFER_FUEL } from "./weights";
 
 /** Wallets take a finalized block for their birth, up to five behind the head. */
 const LATE_CHANGES: u32 = 5;

@@ -1,11 +1,12 @@
 import { Amount } from "./amount";
-import { AccountId, addressOf, HASH_SIZE, lengthOf, span } from "./bytes";
+import { AccountId, addressOf, HASH_SIZE, indicesAt, lengthOf, span } from "./bytes";
 import { inherent, lockTimeAt, pauseLocks, slotsLostBefore, stamp } from "./clock";
 import { Context } from "./context";
-import { Event, Events } from "./events";
+import { Event, Events, writeError } from "./events";
 import { migrateFees, settleFees } from "./fees";
 import { closeEpoch } from "./handover";
 import { clear, set, Span } from "./host";
+import { countAccounts } from "./issuance";
 import { Params } from "./params";
 import { Demand, movePrice } from "./price";
 import { Reader } from "./reader";
@@ -25,7 +26,6 @@ const enum Outcome {
 }
 
 const ERROR_ABORTED: u32 = 0;
-const ERROR_MODULE: u32 = 3;
 const LAST_BLOCK_SIZE: u32 = 52;
 const MAX_WEIGHT: u64 = (1 << 30) - 1;
 const NORMAL_CLASS: u32 = 0;
@@ -46,9 +46,11 @@ export function beginBlock(input: Reader): Span {
   set(Keys.blockHash(parent), context.parentHash);
   if (parent >= MAX_PERIOD) clear(Keys.blockHash(parent - MAX_PERIOD));
   migrateFees();
+  const params = new Params();
+  countAccounts(params);
   if (input.remaining() > 0 && new Rules().period > 0)
     takeDraw(input, author, slot, context.number);
-  return inherent(slot, new Params());
+  return inherent(slot, params);
 }
 
 export function endBlock(input: Reader): Span {
@@ -62,6 +64,7 @@ export function endBlock(input: Reader): Span {
   const params = new Params();
   const events = new Events();
   const payee = payeeOf(author);
+  events.emit(Event.Authored).accountId(payee).accountId(author);
   if (!receipts.fees.isZero()) settleFees(receipts.fees, receipts.tips, payee, events);
   movePrice(context.number, receipts.demand.fills(params), slotsLostBefore(slot));
   const output = closeEpochIfDue(context, slot, events);
@@ -69,6 +72,7 @@ export function endBlock(input: Reader): Span {
   enactIfDue(context.number, failedProbation, events);
   receipts.records.addAll(FINALIZATION, events.finish());
   receipts.records.finish();
+  receipts.records.issuance.save();
 
   const summary = new Writer(LAST_BLOCK_SIZE);
   summary.u64(slot).accountId(author).u32(PROGRAM_VERSION).u64(beginFuel);
@@ -98,7 +102,7 @@ function closeEpochIfDue(context: Context, slot: u64, events: Events): Span {
   return output.written();
 }
 
-/** Reads the receipts into events and sums. It allocates nothing for each, or memory would cap a block. */
+/** Reads the receipts into events and sums. Outside a census it allocates nothing for each, or memory would cap a block. */
 @unmanaged
 class Receipts {
   records: EventRecords;
@@ -124,7 +128,11 @@ class Receipts {
     const output = receipt.bytes();
     const admitFuel = receipt.u64();
     const dispatchFuel = receipt.u64();
-    if (outcome == Outcome.Succeeded) this.records.addAll(index, output);
+    if (outcome == Outcome.Succeeded) {
+      this.records.addAll(index, output);
+    } else {
+      this.records.makeRoom(0);
+    }
 
     const isFree = lengthOf(note) == sizeof<u32>();
     if (!isFree) this.recordFee(addressOf(note), index);
@@ -139,9 +147,7 @@ class Receipts {
     } else if (outcome == Outcome.Aborted) {
       verdict.indices(Event.ExtrinsicFailed).u8(ERROR_ABORTED);
     } else {
-      const palletAt = addressOf(output) + 1;
-      verdict.indices(Event.ExtrinsicFailed).u8(ERROR_MODULE);
-      verdict.u8(load<u8>(palletAt)).u32(load<u8>(palletAt + 1));
+      writeError(verdict.indices(Event.ExtrinsicFailed), indicesAt(addressOf(output) + 1));
     }
     // Polkadot's DispatchInfo, which explorers read, with fuel for the weight and no proof size.
     const weight = u32(min(admitFuel + dispatchFuel, MAX_WEIGHT));
@@ -155,6 +161,8 @@ class Receipts {
     const tip = load<u64>(note, TIP_OFFSET);
     const event = this.records.open(index).indices(Event.TransactionFeePaid);
     event.accountId(note).u64(fee).u64(0).u64(tip).u64(0);
+    const census = this.records.issuance.census;
+    if (census) census.debit(note, Amount.of(fee));
     this.fees.increase(fee);
     this.tips.increase(tip);
   }

@@ -18,6 +18,11 @@ export function lengthOf(bytes: Span): u32 {
   return u32(bytes >> 32);
 }
 
+/** A pallet's index and one of its own, as one number. */
+export function indicesAt(address: usize): u32 {
+  return (u32(load<u8>(address)) << 8) | load<u8>(address, 1);
+}
+
 export function copy(to: usize, from: usize, length: u32): void {
   const end = from + length;
   for (; end - from >= 8; from += 8, to += 8) {
@@ -44,6 +49,22 @@ export function startsWith(bytes: Span, prefix: Span): bool {
 
 export function sameBytes(left: Span, right: Span): bool {
   return lengthOf(left) == lengthOf(right) && startsWith(left, right);
+}
+
+/** Below, at or above 0, by the order of storage keys. */
+export function compare(left: Span, right: Span): i32 {
+  const shared = min(lengthOf(left), lengthOf(right));
+  const leftAt = addressOf(left);
+  const rightAt = addressOf(right);
+  let offset: u32 = 0;
+  while (offset + 8 <= shared && load<u64>(leftAt + offset) == load<u64>(rightAt + offset)) {
+    offset += 8;
+  }
+  for (; offset < shared; offset++) {
+    const difference = i32(load<u8>(leftAt + offset)) - i32(load<u8>(rightAt + offset));
+    if (difference != 0) return difference;
+  }
+  return i32(lengthOf(left) - lengthOf(right));
 }
 
 export function sameAccount(left: AccountId, right: AccountId): bool {

@@ -1,19 +1,24 @@
-// The calls' encoding. Admission walks a call with `CallFuel`, which checks every byte, so `dispatch`
-// can read the same bytes without checks.
+// The calls, and running them. weights.ts has checked their bytes.
 
 import { transfer, transferAll } from "./balances";
-import { ACCOUNT_ID_SIZE, AccountId, HASH_SIZE, lengthOf } from "./bytes";
+import { dispatchBatch, remark } from "./batches";
+import { AccountId, HASH_SIZE, indicesAt } from "./bytes";
 import { compute } from "./compute";
 import { Context } from "./context";
-import { Event, Events, Result } from "./events";
+import { Events, Result } from "./events";
+import { dispatchMultisig } from "./multisig";
 import { Reader } from "./reader";
 import { SIGNATURE_SIZE } from "./signatures";
+import { Sponsored } from "./sponsored";
 import { bond, register, release, stepDown, unbond } from "./staking";
 import { clearFrom, put, remove } from "./store";
+import { Transaction } from "./transaction";
 import { approve, cancel, Council, schedule, setCouncil } from "./upgrade";
 
 /** A pallet's index, then the call's. */
-const enum Call {
+export const enum Call {
+  Remark = 0x0000,
+  RemarkWithEvent = 0x0007,
   TransferAllowDeath = 0x0100,
   TransferKeepAlive = 0x0103,
   TransferAll = 0x0104,
@@ -21,7 +26,9 @@ const enum Call {
   Delete = 0x0301,
   ClearFrom = 0x0302,
   Compute = 0x0400,
+  Batch = 0x0500,
   BatchAll = 0x0502,
+  ForceBatch = 0x0504,
   Bond = 0x0600,
   Unbond = 0x0601,
   Register = 0x0602,
@@ -31,130 +38,43 @@ const enum Call {
   Approve = 0x0701,
   Cancel = 0x0702,
   SetCouncil = 0x0703,
+  AsMultiThreshold1 = 0x0b00,
+  AsMulti = 0x0b01,
+  ApproveAsMulti = 0x0b02,
+  CancelAsMulti = 0x0b03,
+  Sponsored = 0x0c00,
 }
 
-/** With the prefix, the owner and its length, the host's 512 (spec H2). */
-const MAX_KEY_SIZE: u32 = 446;
-const MAX_VALUE_SIZE: u32 = 65_536;
-const MAX_CLEARED: u32 = 64;
-const MAX_BATCH: u32 = 16;
-const MAX_CODE_SIZE: u32 = 262_144;
-
-// Each weight leaves slack over what the call needs, so that its outcome does not depend on fuel.
-export const TRANSFER_FUEL: u64 = 800_000;
-/** For the tolls of one path, so that nobody can make a transfer abort by crowding it. It is free. */
-const PATH_RESERVE: u64 = 800_000;
-/** Mostly for reading the largest old value, and for tolls (spec H5). */
-const WRITE_FUEL: u64 = 2_000_000;
-/** Little for an ordinary key, and for the longest enough to lie under a branch at every nibble. */
-const WRITE_FUEL_PER_SQUARED_KEY_BYTE: u64 = 600;
-const WRITE_FUEL_PER_VALUE_BYTE: u64 = 60;
-/** Mostly room for `next_key` to skip 1,000 keys that the block has removed (spec H3). */
-const CLEAR_FUEL: u64 = 52_000_000;
-const CLEAR_FUEL_PER_KEY: u64 = 2_000_000;
-const BATCH_FUEL: u64 = 100_000;
-const STAKING_FUEL: u64 = 4_000_000;
-/** It reads the record of every key with a seat. */
-const RELEASE_FUEL: u64 = 200_000_000;
-const UPGRADE_FUEL: u64 = 4_000_000;
-const UPGRADE_FUEL_PER_BYTE: u64 = 300;
-
-function readCall(call: Reader): Call {
+export function readCall(call: Reader): Call {
   const pallet = call.u8();
   return (pallet << 8) | call.u8();
 }
 
-/** The fuel that a call pays for, and the fuel that it may use. */
-@unmanaged
-export class CallFuel {
-  weight: u64;
-  transfers: u32;
-  /** Reaping writes one more path than the recipient's, and ends a batch's transfers. */
-  mayReap: bool;
-
-  /** Reads one call, and fails the reader if it is malformed. */
-  constructor(call: Reader) {
-    this.weight = weigh(call, this, false);
-  }
-
-  get limit(): u64 {
-    return this.weight + PATH_RESERVE * (this.transfers + u32(this.mayReap));
-  }
+/** The next call's kind, without reading it. */
+export function peekCall(input: Reader): Call {
+  return input.remaining() < sizeof<u16>() ? -1 : indicesAt(input.at);
 }
 
-function weigh(call: Reader, fuel: CallFuel, inBatch: bool): u64 {
-  const kind = readCall(call);
-  switch (kind) {
-    case Call.TransferAllowDeath:
-    case Call.TransferKeepAlive:
-      call.address();
-      call.amount();
-      if (kind == Call.TransferAllowDeath) fuel.mayReap = true;
-      fuel.transfers++;
-      return TRANSFER_FUEL;
-    case Call.TransferAll:
-      call.address();
-      if (!call.bool()) fuel.mayReap = true;
-      fuel.transfers++;
-      return TRANSFER_FUEL;
-    case Call.Put:
-      return weighKey(call) + WRITE_FUEL_PER_VALUE_BYTE * lengthOf(call.bytes(MAX_VALUE_SIZE));
-    case Call.Delete:
-      return weighKey(call);
-    case Call.ClearFrom: {
-      call.bytes(MAX_KEY_SIZE);
-      const count = call.u32();
-      call.require(count <= MAX_CLEARED);
-      return CLEAR_FUEL + CLEAR_FUEL_PER_KEY * count;
-    }
-    case Call.Compute:
-      call.take(sizeof<u32>() + 2 * sizeof<u16>() + sizeof<u32>());
-      return call.u32();
-    case Call.BatchAll:
-      call.require(!inBatch);
-      return weighBatch(call, fuel);
-    case Call.Bond:
-    case Call.Unbond:
-      call.amount();
-      return STAKING_FUEL;
-    case Call.Register:
-      call.take(ACCOUNT_ID_SIZE + SIGNATURE_SIZE);
-      return STAKING_FUEL;
-    case Call.StepDown:
-      return STAKING_FUEL;
-    case Call.Release:
-      call.take(ACCOUNT_ID_SIZE);
-      return RELEASE_FUEL;
-    case Call.Approve:
-      call.take(HASH_SIZE);
-      return UPGRADE_FUEL;
-    case Call.Cancel:
-      return UPGRADE_FUEL;
-    case Call.SetCouncil:
-      new Council(call);
-      return UPGRADE_FUEL;
-    case Call.Schedule: {
-      const size = lengthOf(call.bytes(MAX_CODE_SIZE));
-      call.u32();
-      return UPGRADE_FUEL + UPGRADE_FUEL_PER_BYTE * size;
-    }
-    default:
-      call.require(false);
-      return 0;
-  }
+export function isTransfer(kind: Call): bool {
+  return (
+    kind == Call.TransferAllowDeath || kind == Call.TransferKeepAlive || kind == Call.TransferAll
+  );
 }
 
-function weighKey(call: Reader): u64 {
-  const size = u64(lengthOf(call.bytes(MAX_KEY_SIZE)));
-  return WRITE_FUEL + WRITE_FUEL_PER_SQUARED_KEY_BYTE * size * size;
+export function isRemark(kind: Call): bool {
+  return kind == Call.Remark || kind == Call.RemarkWithEvent;
 }
 
-function weighBatch(calls: Reader, fuel: CallFuel): u64 {
-  let weight = BATCH_FUEL;
-  for (let left = calls.compact(MAX_BATCH); left > 0; left--) {
-    weight += weigh(calls, fuel, true);
-  }
-  return weight;
+/** Runs the call of an admitted transaction, which the input has reached. */
+export function dispatchTransaction(
+  transaction: Transaction,
+  input: Reader,
+  context: Context,
+  events: Events,
+): Result {
+  if (peekCall(input) != Call.Sponsored) return dispatch(input, transaction.sender, context, events);
+  readCall(input);
+  return new Sponsored(input).run(transaction, input, context, events);
 }
 
 /** Runs one admitted call. Arguments are read in order, left to right. */
@@ -164,13 +84,17 @@ export function dispatch(
   context: Context,
   events: Events,
 ): Result {
-  switch (readCall(call)) {
+  const kind = readCall(call);
+  switch (kind) {
     case Call.TransferAllowDeath:
       return transfer(sender, call.address(), call.amount(), false, events);
     case Call.TransferKeepAlive:
       return transfer(sender, call.address(), call.amount(), true, events);
     case Call.TransferAll:
       return transferAll(sender, call.address(), call.bool(), events);
+    case Call.Remark:
+    case Call.RemarkWithEvent:
+      return remark(sender, call.bytes(), kind == Call.RemarkWithEvent, events);
     case Call.Put:
       return put(sender, call.encodedBytes(), call.encodedBytes(), events);
     case Call.Delete:
@@ -178,12 +102,20 @@ export function dispatch(
     case Call.ClearFrom:
       return clearFrom(sender, call.encodedBytes(), call.u32(), events);
     case Call.Compute: {
+      if (!FOR_TESTS) return unreachable();
       const result = compute(call.u32(), call.u16(), call.u16(), call.u32(), events);
       call.u32(); // The limit, which is the host's to enforce.
       return result;
     }
+    case Call.Batch:
     case Call.BatchAll:
-      return dispatchBatch(call, sender, context, events);
+    case Call.ForceBatch:
+      return dispatchBatch(kind, call, sender, context, events);
+    case Call.AsMultiThreshold1:
+    case Call.AsMulti:
+    case Call.ApproveAsMulti:
+    case Call.CancelAsMulti:
+      return dispatchMultisig(kind, call, sender, context, events);
     case Call.Bond:
       return bond(sender, call.amount(), events);
     case Call.Unbond:
@@ -205,14 +137,4 @@ export function dispatch(
     default:
       return unreachable();
   }
-}
-
-/** All or nothing, because the host undoes a dispatch that fails (spec X4). */
-function dispatchBatch(calls: Reader, sender: AccountId, context: Context, events: Events): Result {
-  for (let left = calls.compact(MAX_BATCH); left > 0; left--) {
-    const result = dispatch(calls, sender, context, events);
-    if (result != Result.Ok) return result;
-  }
-  events.emit(Event.BatchCompleted);
-  return Result.Ok;
 }

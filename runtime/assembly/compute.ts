@@ -1,4 +1,5 @@
 // Work with no purpose but to reach the sandbox's fuel, stack and memory limits from a transaction.
+// It lets anyone buy a slow block, so only a program that is built `FOR_TESTS` has it.
 
 import { Event, Events, Result } from "./events";
 import { malloc } from "./host";

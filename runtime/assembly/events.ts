@@ -1,5 +1,5 @@
 import { Amount } from "./amount";
-import { AccountId } from "./bytes";
+import { AccountId, indicesAt, lengthOf } from "./bytes";
 import { Span } from "./host";
 import { Writer } from "./writer";
 
@@ -10,16 +10,22 @@ export const enum Event {
   CodeUpdated = 0x0002,
   NewAccount = 0x0003,
   KilledAccount = 0x0004,
+  Remarked = 0x0005,
   DustLost = 0x0101,
   Transfer = 0x0102,
   Reserved = 0x0104,
   Unreserved = 0x0105,
   Deposit = 0x0107,
+  Referenced = 0x0180,
   TransactionFeePaid = 0x0200,
   FeesBurned = 0x0201,
   Cleared = 0x0300,
   Computed = 0x0400,
+  BatchInterrupted = 0x0500,
   BatchCompleted = 0x0501,
+  BatchCompletedWithErrors = 0x0502,
+  ItemCompleted = 0x0503,
+  ItemFailed = 0x0504,
   Bonded = 0x0600,
   Unbonded = 0x0601,
   NewValidators = 0x0602,
@@ -32,6 +38,12 @@ export const enum Event {
   Approved = 0x0701,
   Cancelled = 0x0702,
   NewCouncil = 0x0703,
+  Authored = 0x0a00,
+  NewMultisig = 0x0b00,
+  MultisigApproval = 0x0b01,
+  MultisigExecuted = 0x0b02,
+  MultisigCancelled = 0x0b03,
+  Dispatched = 0x0c00,
 }
 
 /** How a call ended: `Ok`, or a pallet's index and then its error's. */
@@ -53,10 +65,32 @@ export const enum Result {
   NotNewer = 0x0703,
   NoMetadata = 0x0704,
   NotScheduled = 0x0705,
+  MinimumThreshold = 0x0b00,
+  AlreadyApproved = 0x0b01,
+  TooFewSignatories = 0x0b03,
+  SignatoriesOutOfOrder = 0x0b05,
+  SenderInSignatories = 0x0b06,
+  NotFound = 0x0b07,
+  NotOwner = 0x0b08,
+  NoTimepoint = 0x0b09,
+  WrongTimepoint = 0x0b0a,
+  UnexpectedTimepoint = 0x0b0b,
+  Future = 0x0c01,
+  Stale = 0x0c02,
+  Expired = 0x0c03,
 }
 
-/** The most that a dispatch may return (spec X4). Sixteen transfers need under half of it. */
-const MAX_OUTPUT_SIZE: u32 = 4096;
+const MODULE_ERROR: u32 = 3;
+
+/** As Polkadot's `DispatchError`. */
+export function writeError(out: Writer, error: Result): Writer {
+  return out.u8(MODULE_ERROR).u8(error >> 8).u32(error & 0xff);
+}
+
+/** The most that a dispatch may return (spec X4). */
+export const MAX_OUTPUT_SIZE: u32 = 4096;
+/** The last events of a batch, and of a multisig and a sponsor around it. */
+const MOST_BESIDE_BATCH: u32 = 256;
 const SUCCEEDED: u32 = 0;
 
 /**
@@ -78,6 +112,29 @@ export class Events {
 
   emitAmount(event: Event, id: AccountId, amount: Amount): void {
     this.emit(event).accountId(id).amount(amount);
+  }
+
+  /** For so many more bytes, beside what a dispatch can emit outside its batch. Events may move. */
+  makeRoom(size: u32): void {
+    this.close();
+    const written = this.output.written();
+    const needed = lengthOf(written) + size + MOST_BESIDE_BATCH;
+    if (needed > MAX_OUTPUT_SIZE) this.output = new Writer(needed).raw(written);
+    this.lengthAt = 0;
+  }
+
+  /** Where the next event will start. */
+  end(): usize {
+    return this.output.at;
+  }
+
+  /** The fields of the first such event that starts here or later, or 0. */
+  find(event: Event, from: usize): usize {
+    this.close();
+    for (let at = from; at < this.output.at; at += 1 + load<u8>(at)) {
+      if (indicesAt(at + 1) == event) return at + 1 + sizeof<u16>();
+    }
+    return 0;
   }
 
   /** The output of a dispatch that succeeded. */

@@ -4,11 +4,13 @@
 import { Account } from "./accounts";
 import { admit, identify, Purpose } from "./admission";
 import { beginBlock, endBlock } from "./block";
-import { span } from "./bytes";
-import { dispatch } from "./calls";
+import { lengthOf, span } from "./bytes";
+import { dispatchTransaction } from "./calls";
 import { Context } from "./context";
-import { Events, Result } from "./events";
+import { applyTransaction, dryRunCall } from "./dry-run";
+import { Events, MAX_OUTPUT_SIZE, Result } from "./events";
 import { Span } from "./host";
+import { storeOverflow } from "./overflow";
 import { accountNonce, dispatchInfo, feeDetails, validity } from "./queries";
 import { Reader } from "./reader";
 import { Report, UNSIGNED_VERSION_4 } from "./reports";
@@ -38,9 +40,11 @@ export function Tessera_dispatch(address: usize, length: u32): Span {
     new Report(input).apply(events);
     return events.finish();
   }
-  const result = dispatch(input, new Transaction(input, version).sender, context, events);
-  if (result == Result.Ok) return events.finish();
-  return new Writer(FAILURE_SIZE).u8(FAILED).indices(result).written();
+  const transaction = new Transaction(input, version);
+  const result = dispatchTransaction(transaction, input, context, events);
+  if (result != Result.Ok) return new Writer(FAILURE_SIZE).u8(FAILED).indices(result).written();
+  const output = events.finish();
+  return lengthOf(output) <= MAX_OUTPUT_SIZE ? output : storeOverflow(output, transaction);
 }
 
 export function Tessera_end(address: usize, length: u32): Span {
@@ -80,4 +84,14 @@ export function TransactionPaymentApi_query_fee_details(address: usize, length: 
 export function TaggedTransactionQueue_validate_transaction(address: usize, length: u32): Span {
   const input = new Reader(span(address, length));
   return validity(new Context(input), input);
+}
+
+export function BlockBuilder_apply_extrinsic(address: usize, length: u32): Span {
+  const input = new Reader(span(address, length));
+  return applyTransaction(new Context(input), input);
+}
+
+export function DryRunApi_dry_run_call(address: usize, length: u32): Span {
+  const input = new Reader(span(address, length));
+  return dryRunCall(new Context(input), input);
 }

@@ -13,6 +13,7 @@ export class Params {
   slotMillis: u32;
   maxTransactions: u32;
   maxBodyBytes: u32;
+  beginFuel: u64;
   blockFuel: u64;
 
   constructor() {
@@ -22,7 +23,8 @@ export class Params {
     stored.u8(); // The ranks.
     this.maxTransactions = stored.u32();
     this.maxBodyBytes = stored.u32();
-    stored.take(3 * sizeof<u64>()); // The fuel of begin, admit and end.
+    this.beginFuel = stored.u64();
+    stored.take(2 * sizeof<u64>()); // The fuel of admit and end.
     this.blockFuel = stored.u64();
   }
 }

@@ -6,12 +6,12 @@ import { admit, Purpose, refuse } from "./admission";
 import { Amount } from "./amount";
 import { Bid } from "./bid";
 import { ACCOUNT_ID_SIZE, HASH_SIZE, sameBytes, span } from "./bytes";
-import { CallFuel } from "./calls";
 import { Context } from "./context";
 import { Span } from "./host";
 import { Reader } from "./reader";
 import { UNSIGNED_VERSION_4 } from "./reports";
 import { readVersion, Transaction } from "./transaction";
+import { CallFuel } from "./weights";
 import { Writer } from "./writer";
 
 const MAX_ANSWER_SIZE: u32 = 128;
@@ -27,6 +27,7 @@ const TAG_SIZE: u32 = ACCOUNT_ID_SIZE + sizeof<u32>();
 const enum Invalid {
   Call = 0,
   Payment = 1,
+  Future = 2,
   Stale = 3,
   BadProof = 4,
   AncientBirthBlock = 5,
@@ -103,7 +104,7 @@ export function validity(context: Context, input: Reader): Span {
 
   const answer = new Writer(MAX_ANSWER_SIZE);
   const accepted = new Reader(verdict);
-  if (accepted.u8() != OK) return answer.u8(ERROR).u8(INVALID).u8(reasonOf(verdict)).written();
+  if (accepted.u8() != OK) return invalid(verdict);
 
   const sender = accepted.accountId();
   const nonce = u32(accepted.u64());
@@ -118,11 +119,17 @@ export function validity(context: Context, input: Reader): Span {
   return answer.u64(1).u8(1).written();
 }
 
+/** A refusal, as the error of a result. */
+export function invalid(refusal: Span): Span {
+  return new Writer(MAX_ANSWER_SIZE).u8(ERROR).u8(INVALID).u8(reasonOf(refusal)).written();
+}
+
 function reasonOf(refusal: Span): Invalid {
   if (sameBytes(refusal, refuse("malformed"))) return Invalid.Call;
   if (sameBytes(refusal, refuse("fuel"))) return Invalid.ExhaustsResources;
   if (sameBytes(refusal, refuse("era"))) return Invalid.AncientBirthBlock;
   if (sameBytes(refusal, refuse("signature"))) return Invalid.BadProof;
   if (sameBytes(refusal, refuse("stale"))) return Invalid.Stale;
+  if (sameBytes(refusal, refuse("future"))) return Invalid.Future;
   return Invalid.Payment;
 }

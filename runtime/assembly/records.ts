@@ -1,18 +1,26 @@
 import { addressOf, copy, lengthOf, span } from "./bytes";
 import { clear, set, Span } from "./host";
+import { Issuance } from "./issuance";
+import { OVERFLOW_MARK, takeOverflow } from "./overflow";
 import { getU32, Keys, setU32 } from "./storage";
 import { Writer } from "./writer";
 
 /** In place of a transaction's index, for the block's own events. */
 export const FINALIZATION: u32 = u32.MAX_VALUE;
 
+const MAX_VALUE_SIZE: u32 = 4 << 20;
 /** More than the records of any one transaction, or of the block itself. */
-const PAGE_SLACK: u32 = 16_384;
+const PAGE_SLACK: u32 = 131_072;
+/** More than the records that a transaction has beside those of its call. */
+const VERDICT_SIZE: u32 = 256;
+/** A record adds five bytes to an event, and the shortest of those has three. */
+const MOST_GROWTH: u32 = 3;
+const FIRST_SLACK: u32 = 16_384;
 /**
  * A page ends with the transaction that takes it to this size. Stock clients read only the first, so
  * it is as large as a value may be (spec H2).
  */
-const PAGE_SIZE: u32 = (4 << 20) - PAGE_SLACK;
+const PAGE_SIZE: u32 = MAX_VALUE_SIZE - PAGE_SLACK;
 
 const MAX_COUNT_SIZE: u32 = 4;
 const PHASE_APPLY: u32 = 0;
@@ -22,13 +30,14 @@ const NO_TOPICS: u32 = 0;
 /** A block's events: `System.Events`, and for a very large block the pages of `MoreEvents`. */
 @unmanaged
 export class EventRecords {
+  issuance: Issuance = new Issuance();
   private page: Writer;
   private count: u32;
   private pagesSaved: u32;
 
-  /** A receipt's records are at most twice its size. */
+  /** Only a large batch's records are more than twice the size of its receipt. */
   constructor(receiptsSize: u32) {
-    this.page = new Writer(min(2 * receiptsSize, PAGE_SIZE) + PAGE_SLACK);
+    this.page = new Writer(min(2 * receiptsSize + FIRST_SLACK, MAX_VALUE_SIZE));
     this.page.reserve(MAX_COUNT_SIZE);
   }
 
@@ -42,10 +51,15 @@ export class EventRecords {
 
   /** Records each event in the result of `Events.finish`. */
   addAll(transaction: u32, output: Span): void {
-    const end = addressOf(output) + lengthOf(output);
-    for (let at = addressOf(output) + 1; at < end; at += 1 + load<u8>(at)) {
-      this.open(transaction).raw(span(at + 1, load<u8>(at)));
-    }
+    this.add(transaction, addressOf(output) + 1, addressOf(output) + lengthOf(output));
+  }
+
+  /** For the records of these many bytes of events, and a verdict. */
+  makeRoom(eventsSize: u32): void {
+    const page = this.page;
+    if (u32(page.end - page.at) >= MOST_GROWTH * eventsSize + VERDICT_SIZE) return;
+    if (u32(page.end - page.start) == MAX_VALUE_SIZE) return;
+    this.page = new Writer(MAX_VALUE_SIZE).raw(page.written());
   }
 
   endTransaction(): void {
@@ -64,6 +78,19 @@ export class EventRecords {
       setU32(Keys.moreEventPages(), more);
     } else if (before > 0) {
       clear(Keys.moreEventPages());
+    }
+  }
+
+  private add(transaction: u32, start: usize, end: usize): void {
+    this.makeRoom(u32(end - start));
+    for (let at = start; at < end; at += 1 + load<u8>(at)) {
+      if (load<u8>(at) == OVERFLOW_MARK) {
+        const rest = takeOverflow(span(at + 1, u32(end - at - 1)));
+        this.add(transaction, addressOf(rest), addressOf(rest) + lengthOf(rest));
+        return;
+      }
+      this.issuance.note(at + 1);
+      this.open(transaction).raw(span(at + 1, load<u8>(at)));
     }
   }
 

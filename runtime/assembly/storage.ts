@@ -8,19 +8,25 @@ import { Writer } from "./writer";
 /** No value that the host returns lies at address 0, not even an empty one. */
 export const ABSENT: Span = 0;
 
-const PREFIX_SIZE: u32 = 32;
-const SHORT_HASH_SIZE: u32 = 16;
+export const PREFIX_SIZE: u32 = 32;
+export const SHORT_HASH_SIZE: u32 = 16;
 const HASHED_SIZE: u32 = SHORT_HASH_SIZE + ACCOUNT_ID_SIZE;
 
 // A prefix is the twox128 of a pallet's name and of an item's. The host has no such hash, so they
 // are written out, and the tests read every item through polkadot.js, which computes them.
 
+// @ts-ignore: the compiler's own decorator, which here turns the bytes around before the program runs.
+@inline
 function named(key: Writer, first: u64, second: u64): Writer {
-  return key.u64BigEndian(first).u64BigEndian(second);
+  return key.u64(bswap<u64>(first)).u64(bswap<u64>(second));
 }
 
 function system(suffixSize: u32 = 0): Writer {
   return named(new Writer(PREFIX_SIZE + suffixSize), 0x26aa394eea5630e0, 0x7c48ae0c9558cef7);
+}
+
+function balances(): Writer {
+  return named(new Writer(PREFIX_SIZE), 0xc2261276cc9d1f85, 0x98ea4b6a74b15c2f);
 }
 
 function payment(suffixSize: u32 = 0): Writer {
@@ -44,10 +50,49 @@ function hashed(key: Writer, id: AccountId): Span {
   return key.raw(span(hash, SHORT_HASH_SIZE)).accountId(id).written();
 }
 
+function accountsKey(suffixSize: u32): Writer {
+  return named(system(suffixSize), 0xb99d880ec681799c, 0x0cf30e8886371da9);
+}
+
 export namespace Keys {
   export function account(id: AccountId): Span {
-    const key = system(HASHED_SIZE);
-    return hashed(named(key, 0xb99d880ec681799c, 0x0cf30e8886371da9), id);
+    return hashed(accountsKey(HASHED_SIZE), id);
+  }
+
+  /** The prefix of them all. */
+  export function accounts(): Span {
+    return accountsKey(0).written();
+  }
+
+  export function totalIssuance(): Span {
+    return named(balances(), 0x57c875e4cff74148, 0xe4628f264b974c80).written();
+  }
+
+  export function census(): Span {
+    return named(balances(), 0x8d5044619a583f7d, 0x0983dab56f3bfa6d).written();
+  }
+
+  export function digest(): Span {
+    return named(system(), 0x99e7f93fc6a98f08, 0x74fd057f111c4d2d).written();
+  }
+
+  export function overflow(sender: AccountId, nonce: u32): Span {
+    const key = system(ACCOUNT_ID_SIZE + sizeof<u32>());
+    named(key, 0xda8933b264c9fa5f, 0xb6c5d4289fe801dd);
+    return key.accountId(sender).u32(nonce).written();
+  }
+
+  export function multisig(account: AccountId, callHash: usize): Span {
+    const key = new Writer(PREFIX_SIZE + 2 * HASHED_SIZE);
+    named(key, 0x7474449cca95dc5d, 0x0c00e71735a6d17d);
+    hashed(named(key, 0x3cd15a3fd6e04e47, 0xbee3922dbfa92c8d), account);
+    return hashed(key, callHash);
+  }
+
+  export function sponsoredNonce(signer: AccountId): Span {
+    const key = new Writer(PREFIX_SIZE + HASHED_SIZE);
+    named(key, 0x603acca30c35543d, 0xae941e4e91d84434);
+    return hashed(named(key, 0xc20a534ea128e745, 0x456da234cda5e56d), signer);
   }
 
   export function reapedNonce(id: AccountId): Span {

@@ -12,7 +12,7 @@ const MIN_PERIOD: u32 = 4;
 
 const SIGNED_VERSION_4: u32 = 0x84;
 const TRANSACTION_VERSION: u32 = 1;
-const MAX_NONCE: u64 = 0xffff_fffe;
+export const MAX_NONCE: u64 = 0xffff_fffe;
 /** Keeps a fee within 64 bits. */
 const MAX_TIP: u64 = 0x3fff_ffff_ffff_ffff;
 const MAX_UNHASHED_PAYLOAD: u32 = 256;

@@ -39,10 +39,6 @@ export class Writer {
     return this;
   }
 
-  u64BigEndian(value: u64): Writer {
-    return this.u64(bswap<u64>(value));
-  }
-
   amount(value: Amount): Writer {
     return this.u64(value.low).u64(value.high);
   }

@@ -231,11 +231,11 @@ export class Chain {
     this.number++;
   }
 
-  /** All but the inherent's verdict, which every block has. */
+  /** All but the inherent's verdict and the author's name, which every block has. */
   events(): EventRecord[] {
     const isOfInherent = ({ event }: any) =>
       event.method === "ExtrinsicSuccess" && event.data[0].class.isMandatory;
-    return [...this.read("system.events")].filter((record) => !isOfInherent(record));
+    return [...this.read("system.events")].filter((record) => !isOfInherent(record) && record.event.method !== "Authored");
   }
 
   /** Admits and dispatches, and gives the receipt. */
@@ -284,6 +284,8 @@ export class Chain {
 
   private metadata(name: string, registry: TypeRegistry): Metadata {
     const [section] = WebAssembly.Module.customSections(this.module, name);
+    // Types are numbered anew by each version, as `ApiPromise` also allows for.
+    registry.clearCache();
     const metadata = new Metadata(registry, new Uint8Array(section));
     registry.setMetadata(metadata);
     return metadata;

@@ -34,7 +34,7 @@ const PUBLIC_KEY_DER = hexToU8a("0x302a300506032b6570032100");
 export const LATEST = VERSION;
 export const NEXT = VERSION + 1;
 
-const FILES: Record<number, string> = { [LATEST]: "tessera", [NEXT]: "tessera-next" };
+const FILES: Record<number, string> = { [LATEST]: "tessera-test", [NEXT]: "tessera-next" };
 
 /** Mutation testing names a file to test in place of the latest. */
 export function program(version: number): Uint8Array<ArrayBuffer> {

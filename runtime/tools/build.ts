@@ -1,4 +1,4 @@
-// Fills build/ with the program, a successor on which to try an upgrade, and the earlier releases.
+// Fills build/ with the program, its edition for tests, a successor of that on which to try an upgrade, and the earlier releases.
 
 import { mkdirSync, readdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { buildProgram, PACKAGE } from "./program.js";
@@ -12,8 +12,9 @@ function write(name: string, program: Uint8Array): void {
 }
 
 mkdirSync(`${PACKAGE}/build`, { recursive: true });
-write("tessera.wasm", await buildProgram(VERSION));
-write("tessera-next.wasm", await buildProgram(VERSION + 1));
+write("tessera.wasm", await buildProgram({ version: VERSION, forTests: false }));
+write("tessera-test.wasm", await buildProgram({ version: VERSION, forTests: true }));
+write("tessera-next.wasm", await buildProgram({ version: VERSION + 1, forTests: true }));
 for (const name of readdirSync(`${PACKAGE}/released`)) {
   write(name, readFileSync(`${PACKAGE}/released/${name}`));
 }

@@ -27,6 +27,6 @@ module.setFeatures(features.MVP);
 if (
   WebAssembly.Module.customSections(new WebAssembly.Module(code), "tessera_metadata").length === 0
 ) {
-  module.addCustomSection("tessera_metadata", metadata(2, 14));
+  module.addCustomSection("tessera_metadata", metadata({ version: 2, forTests: false }, 14));
 }
 writeFileSync(output, withStubs(module.emitBinary()));

@@ -11,20 +11,13 @@ import {
   u8aToHex,
 } from "@polkadot/util";
 import { describeApis, listedApis } from "./apis.js";
+import { type Common, commonTypes, constant, map, type Pallet, plain, zerosIfAbsent } from "./pallet.js";
 import { type TypeId, TypeTable, type Variants } from "./types.js";
+import type { Edition } from "./version.js";
+import { metaTx, multisig, utility } from "./wrappers.js";
 
 const TRANSACTION_VERSION = 1;
 const STATE_VERSION = 1;
-
-interface Pallet {
-  name: string;
-  index: number;
-  storage?: object[];
-  calls?: Variants;
-  events?: Variants;
-  errors?: Variants;
-  constants?: object[];
-}
 
 export function runtimeVersion(version: number): Uint8Array {
   const name = compactAddLength(stringToU8a("tessera"));
@@ -35,21 +28,23 @@ export function runtimeVersion(version: number): Uint8Array {
   ]);
 }
 
-export function metadata(version: number, format: 14 | 15): Uint8Array {
+export function metadata(edition: Edition, format: 14 | 15): Uint8Array {
   const table = new TypeTable();
   const types = commonTypes(table);
   const pallets = [
-    system(table, types, version),
+    system(table, types, edition.version),
     balances(table, types),
     transactionPayment(table, types),
     store(table, types),
-    compute(types),
+    ...(edition.forTests ? [compute(types)] : []),
     utility(table, types),
     staking(table, types),
     upgrade(table, types),
     reports(table, types),
     timestamp(table, types),
     authorship(types),
+    multisig(table, types),
+    metaTx(table, types),
   ];
 
   const calls: Variants = {};
@@ -90,49 +85,6 @@ export function metadata(version: number, format: 14 | 15): Uint8Array {
   return u8aConcat(stringToU8a("meta"), [format], body.toU8a());
 }
 
-type Common = ReturnType<typeof commonTypes>;
-
-function commonTypes(table: TypeTable) {
-  const u8 = table.primitive("U8");
-  const u32 = table.primitive("U32");
-  const u64 = table.primitive("U64");
-  const u128 = table.primitive("U128");
-  const unit = table.tuple();
-  const bytes32 = table.array(u8, 32);
-  const account = table.struct("sp_core::crypto::AccountId32", bytes32);
-  const addressParams = { AccountId: account, AccountIndex: unit };
-  return {
-    u8,
-    u16: table.primitive("U16"),
-    u32,
-    u64,
-    u128,
-    unit,
-    account,
-    bool: table.primitive("Bool"),
-    bytes: table.vec(u8),
-    signature: table.array(u8, 64),
-    amount: table.compact(u128),
-    hash: table.struct("primitive_types::H256", bytes32),
-    address: table.enum(
-      "sp_runtime::multiaddress::MultiAddress",
-      { Id: [0, account] },
-      addressParams,
-    ),
-    weight: table.struct("sp_weights::weight_v2::Weight", {
-      ref_time: table.compact(u64),
-      proof_size: table.compact(u64),
-    }),
-    dispatchClass: table.enum("frame_support::dispatch::DispatchClass", {
-      Normal: [0],
-      Operational: [1],
-      Mandatory: [2],
-    }),
-    call: table.enum("tessera_runtime::RuntimeCall", {}),
-    event: table.enum("tessera_runtime::RuntimeEvent", {}),
-  };
-}
-
 /** Format 14 names the extrinsic's type, and format 15 the types of its parts. */
 function extrinsic(table: TypeTable, types: Common) {
   const { u8, u32, unit, hash, amount, bytes, address, call } = types;
@@ -147,11 +99,7 @@ function extrinsic(table: TypeTable, types: Common) {
     ["CheckNonce", table.compact(u32), unit],
     ["ChargeTransactionPayment", amount, unit],
   ];
-  const signature = table.enum("sp_runtime::MultiSignature", {
-    Ed25519: [0, types.signature],
-    Sr25519: [1, types.signature],
-    Ecdsa: [2, table.array(types.u8, 65)],
-  });
+  const signature = types.anySignature;
   const extra = table.tuple(...extensions.map(([, type]) => type));
   const params = { Address: address, Call: call, Signature: signature, Extra: extra };
   return {
@@ -218,11 +166,9 @@ function system(table: TypeTable, types: Common, version: number): Pallet {
   const dispatchInfo = table.struct("frame_support::dispatch::DispatchInfo", {
     weight: types.weight,
     class: types.dispatchClass,
-    pays_fee: table.enum("frame_support::dispatch::Pays", { Yes: [0], No: [1] }),
+    pays_fee: types.pays,
   });
   const fuel = { dispatch_info: dispatchInfo, admit_fuel: u64, dispatch_fuel: u64 };
-  const module = table.struct("sp_runtime::ModuleError", { index: u8, error: table.array(u8, 4) });
-  const error = table.enum("sp_runtime::DispatchError", { Aborted: [0], Module: [3, module] });
   const text = table.primitive("Str");
   const versionType = table.struct("sp_version::RuntimeVersion", {
     spec_name: text,
@@ -254,12 +200,14 @@ function system(table: TypeTable, types: Common, version: number): Pallet {
       // Never written. Clients take the type of a header's digest from it.
       zerosIfAbsent(plain("Digest", digest), 1),
     ],
+    calls: { remark: [0, { remark: types.bytes }], remark_with_event: [7, { remark: types.bytes }] },
     events: {
       ExtrinsicSuccess: [0, fuel],
-      ExtrinsicFailed: [1, { dispatch_error: error, ...fuel }],
+      ExtrinsicFailed: [1, { dispatch_error: types.dispatchError, ...fuel }],
       CodeUpdated: [2],
       NewAccount: [3, { account }],
       KilledAccount: [4, { account }],
+      Remarked: [5, { sender: account, hash }],
     },
     constants: [
       constant("BlockHashCount", u32, 4096, 32),
@@ -279,7 +227,8 @@ function digestItem(table: TypeTable, { u8, bytes }: Common): TypeId {
   });
 }
 
-function balances(table: TypeTable, { u8, u128, bool, account, address, amount }: Common): Pallet {
+function balances(table: TypeTable, types: Common): Pallet {
+  const { u8, u128, bool, bytes, account, address, amount } = types;
   const holds = (name: string, type: string) => {
     const hold = table.struct(`pallet_balances::types::${type}`, {
       id: table.array(u8, 8),
@@ -290,8 +239,13 @@ function balances(table: TypeTable, { u8, u128, bool, account, address, amount }
   return {
     name: "Balances",
     index: 1,
-    // Never written. Wallets ask for them before they show a balance.
-    storage: [holds("Locks", "BalanceLock"), holds("Reserves", "ReserveData")],
+    storage: [
+      zerosIfAbsent(plain("TotalIssuance", u128), 16),
+      plain("Census", table.struct("pallet_balances::Census", { sum: u128, last_key: bytes })),
+      // Never written. Wallets ask for them before they show a balance.
+      holds("Locks", "BalanceLock"),
+      holds("Reserves", "ReserveData"),
+    ],
     calls: {
       transfer_allow_death: [0, { dest: address, value: amount }],
       transfer_keep_alive: [3, { dest: address, value: amount }],
@@ -303,6 +257,7 @@ function balances(table: TypeTable, { u8, u128, bool, account, address, amount }
       Reserved: [4, { who: account, amount: u128 }],
       Unreserved: [5, { who: account, amount: u128 }],
       Deposit: [7, { who: account, amount: u128 }],
+      Referenced: [128, { from: account, to: account, amount: u128, reference: bytes }],
     },
     errors: { InsufficientBalance: [2], ExistentialDeposit: [3], Expendability: [4] },
     constants: [constant("ExistentialDeposit", u128, 1e9, 128)],
@@ -353,15 +308,6 @@ function compute({ u16, u32, u64 }: Common): Pallet {
     index: 4,
     calls: { run: [0, { loops: u32, depth: u16, wide_depth: u16, memory: u32, fuel: u32 }] },
     events: { Computed: [0, { x: u64 }] },
-  };
-}
-
-function utility(table: TypeTable, { call }: Common): Pallet {
-  return {
-    name: "Utility",
-    index: 5,
-    calls: { batch_all: [2, { calls: table.vec(call) }] },
-    events: { BatchCompleted: [1] },
   };
 }
 
@@ -508,23 +454,7 @@ function timestamp(table: TypeTable, { u64 }: Common): Pallet {
 }
 
 function authorship({ account }: Common): Pallet {
-  return { name: "Authorship", index: 10, storage: [plain("Author", account)] };
-}
-
-function plain(name: string, type: TypeId): object {
-  return { name, modifier: "Optional", type: { Plain: type }, fallback: "0x00" };
-}
-
-function map(name: string, hashers: string | string[], key: TypeId, value: TypeId): object {
-  return { ...plain(name, value), type: { Map: { hashers: [hashers].flat(), key, value } } };
-}
-
-function zerosIfAbsent(item: object, size: number): object {
-  return { ...item, modifier: "Default", fallback: u8aToHex(new Uint8Array(size)) };
-}
-
-function constant(name: string, type: TypeId, value: number, bitLength: number): object {
-  return { name, type, value: u8aToHex(bnToU8a(value, { bitLength })) };
+  return { name: "Authorship", index: 10, storage: [plain("Author", account)], events: { Authored: [0, { author: account, key: account }] } };
 }
 
 function snakeCase(name: string): string {

@@ -26,7 +26,7 @@ const LEFT_OUT = ["build.test.js", "fuzz.test.js"];
 const tests = readdirSync(`${PACKAGE}/dist/test`).filter(
   (name) => name.endsWith(".test.js") && !LEFT_OUT.includes(name),
 );
-const original = Buffer.from(await buildProgram(VERSION));
+const original = Buffer.from(await buildProgram({ version: VERSION, forTests: true }));
 const folder = mkdtempSync(`${tmpdir()}/mutants-`);
 
 const sourceOf = (file: string) => readFileSync(`${PACKAGE}/assembly/${file}`, "utf8");
@@ -49,7 +49,7 @@ async function fateOf(file: string, { line, text }: Mutation, mutant: string): P
     .with(line - 1, text)
     .join("\n");
   const edited = new Map([[`assembly/${file}`, source]]);
-  const program = await buildProgram(VERSION, edited).catch(() => undefined);
+  const program = await buildProgram({ version: VERSION, forTests: true }, edited).catch(() => undefined);
   if (!program) return "did not compile";
   if (original.equals(program)) return "same bytes";
   writeFileSync(mutant, program);

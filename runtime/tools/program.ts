@@ -8,6 +8,7 @@ import asc from "assemblyscript/asc";
 import { listedApis } from "./apis.js";
 import { metadata, runtimeVersion } from "./metadata.js";
 import { withStubs } from "./stubs.js";
+import type { Edition } from "./version.js";
 
 export const PACKAGE = fileURLToPath(new URL("../..", import.meta.url));
 
@@ -28,10 +29,10 @@ const OPTIONS = [
   "--disable=sign-extension,bulk-memory,nontrapping-f2i,mutable-globals",
 ];
 
-async function compile(version: number, edited: Map<string, string>): Promise<Uint8Array> {
+async function compile({ version, forTests }: Edition, edited: Map<string, string>): Promise<Uint8Array> {
   let code: Uint8Array | undefined;
   const { error, stderr } = await asc.main(
-    [...OPTIONS, `--baseDir=${PACKAGE}`, `--use=PROGRAM_VERSION=${version}`],
+    [...OPTIONS, `--baseDir=${PACKAGE}`, `--use=PROGRAM_VERSION=${version}`, `--use=FOR_TESTS=${Number(forTests)}`],
     {
       readFile: async (name, folder) =>
         edited.get(name) ?? readFile(resolve(folder, name), "utf8").catch(() => null),
@@ -52,13 +53,13 @@ function customSection(name: string, contents: Uint8Array): Uint8Array {
 }
 
 /** `edited` holds sources to use in place of the files, by names such as `assembly/roll.ts`. */
-export async function buildProgram(version: number, edited = new Map<string, string>()) {
+export async function buildProgram(edition: Edition, edited = new Map<string, string>()) {
   return u8aConcat(
-    await compile(version, edited),
-    customSection("runtime_version", runtimeVersion(version)),
+    await compile(edition, edited),
+    customSection("runtime_version", runtimeVersion(edition.version)),
     // Polkadot's hosts trust `runtime_version` only when this is present too.
     customSection("runtime_apis", u8aConcat(...listedApis())),
-    customSection("tessera_metadata", metadata(version, 14)),
-    customSection("tessera_metadata_v15", metadata(version, 15)),
+    customSection("tessera_metadata", metadata(edition, 14)),
+    customSection("tessera_metadata_v15", metadata(edition, 15)),
   );
 }

@@ -41,6 +41,14 @@ export class TypeTable {
     return this.add(path, listVariants(variants), params);
   }
 
+  option(T: TypeId): TypeId {
+    return this.enum("Option", { None: [0], Some: [1, T] }, { T });
+  }
+
+  result(T: TypeId, E: TypeId): TypeId {
+    return this.enum("Result", { Ok: [0, T], Err: [1, E] }, { T, E });
+  }
+
   /** Gives an enum its variants afterwards, for a type that contains itself. */
   define(id: TypeId, variants: Variants): void {
     Object.assign(this.types[id].type, { def: listVariants(variants) });

@@ -1,13 +1,16 @@
 // The model has no fuel, so it takes the record's word that a call aborted. It does so only for the
-// four kinds of call that runtime/README.md says can abort.
+// kinds of call that runtime/README.md says can abort.
 
 import type { Hex } from "../scale.js";
 import { itemKey, itemsFrom } from "./calls.js";
 import { Key, keyOf, type State } from "./state.js";
 import { type Call, partsOf } from "./transactions.js";
+import { accountOf } from "./wrappers.js";
 
 const SKIPS_COVERED = 1000;
 const TOLLS_COVERED = 1_000_000;
+/** Of the largest values, in the memory of one call. */
+const ITEMS_COVERED = 200;
 
 /** Spec H5. */
 const FREE_DEPTH = 16;
@@ -21,16 +24,30 @@ export function mayAbort(state: State, sender: Hex, call: Call): boolean {
   if (has("compute", "schedule")) return true;
   if (!has("put", "clearFrom")) return false;
 
-  const clears = sum(parts.map((one) => (one.name === "clearFrom" ? one.count : 1)));
-  const keys = parts.flatMap((one) => {
-    if (one.name === "put") return itemKey(sender, one.key);
-    return one.name === "clearFrom" ? itemsFrom(state, sender, one.start, clears) : [];
+  const clears = sum(parts.map(itemsOf));
+  const owners = ownersIn(sender, call);
+  const keys = owners.flatMap(([owner, one]) => {
+    if (one.name === "put") return itemKey(owner, one.key);
+    return one.name === "clearFrom" ? itemsFrom(state, owner, one.start, clears) : [];
   });
   return (
     (has("clearFrom") && state.clears + clears > SKIPS_COVERED) ||
-    state.parent.depthUnder(keyOf(Key.Data, sender)) > FREE_DEPTH ||
+    clears > ITEMS_COVERED ||
+    owners.some(([owner]) => state.parent.depthUnder(keyOf(Key.Data, owner)) > FREE_DEPTH) ||
     mostWriteTolls(state, keys) > TOLLS_COVERED
   );
+}
+
+function itemsOf(call: Call): number {
+  return call.name === "clearFrom" ? call.count : Number(call.name === "put");
+}
+
+/** Each call that holds no other, with the account that makes it. */
+function ownersIn(sender: Hex, call: Call): [Hex, Call][] {
+  if (call.name === "batch") return call.calls.flatMap((one) => ownersIn(sender, one));
+  if (call.name === "sponsored") return ownersIn(call.signer, call.inner);
+  if (call.name === "multisig") return call.inner ? ownersIn(accountOf(sender, call), call.inner) : [];
+  return [[sender, call]];
 }
 
 /** What these writes would pay if each were the block's first. */

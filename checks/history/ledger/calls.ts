@@ -1,11 +1,13 @@
 // What each call does, as runtime/README.md describes it.
 
+import { blake256 } from "../crypto.js";
 import { type Hex, prefixed, uint, unhex } from "../scale.js";
 import * as council from "./council.js";
 import { Failure } from "./events.js";
 import * as staking from "./stake/calls.js";
 import { Key, keyOf, MIN_BALANCE, type State } from "./state.js";
 import type { Call, Named } from "./transactions.js";
+import { batch, moveDeposit, multisig, sponsored } from "./wrappers.js";
 
 const MAX_MEMORY = 2 ** 24;
 const DEPOSIT_PER_BYTE = 10n ** 6n;
@@ -23,11 +25,14 @@ export function dispatch(state: State, sender: Hex, call: Call): Failure | void 
       if (call.memory > MAX_MEMORY) return Failure.Aborted;
       return state.events.emit("Computed", uint(8, computed(call.steps)));
     case "batch":
-      for (const one of call.calls) {
-        const failure = dispatch(state, sender, one);
-        if (failure) return failure;
-      }
-      return state.events.emit("BatchCompleted");
+      return batch(state, sender, call);
+    case "multisig":
+      return multisig(state, sender, call);
+    case "sponsored":
+      return sponsored(state, sender, call);
+    case "remark":
+      if (call.withEvent) state.events.emit("Remarked", sender, blake256(call.text));
+      return;
     case "bond":
     case "unbond":
       return staking[call.name](state, sender, call.value);
@@ -76,15 +81,8 @@ function store(state: State, sender: Hex, keys: Hex[], value?: Buffer): Failure 
     bytes += size(value) - size(state.trie.get(key));
     state.set(key, value);
   }
-  if (bytes === 0) return;
-  const account = state.account(sender);
-  if (!account) return Failure.InsufficientBalance;
-  const change = BigInt(bytes) * DEPOSIT_PER_BYTE;
-  const moved = change < -account.reserved ? -account.reserved : change;
-  if (account.free - moved < MIN_BALANCE) return Failure.InsufficientBalance;
-  state.save({ ...account, free: account.free - moved, reserved: account.reserved + moved });
-  if (moved > 0n) state.events.emit("Reserved", sender, uint(16, moved));
-  if (moved < 0n) state.events.emit("Unreserved", sender, uint(16, -moved));
+  if (bytes === 0 || moveDeposit(state, sender, BigInt(bytes) * DEPOSIT_PER_BYTE)) return;
+  return Failure.InsufficientBalance;
 }
 
 function clearFrom(

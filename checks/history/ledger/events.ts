@@ -1,22 +1,28 @@
 import { compact, concat, Cursor, type Hex, put } from "../scale.js";
 
-/** Each event's index bytes, and the size of its fields. That of a verdict is its fuel figures' alone. */
+/** Each event's index bytes, and the size of its fields. A verdict's counts only its fuel figures, and `Referenced`'s leaves out the reference. */
 export const EVENTS = {
   ExtrinsicSuccess: ["0x0000", 16],
   ExtrinsicFailed: ["0x0001", 16],
   CodeUpdated: ["0x0002", 0],
   NewAccount: ["0x0003", 32],
   KilledAccount: ["0x0004", 32],
+  Remarked: ["0x0005", 64],
   DustLost: ["0x0101", 48],
   Transfer: ["0x0102", 80],
   Reserved: ["0x0104", 48],
   Unreserved: ["0x0105", 48],
   Deposit: ["0x0107", 48],
+  Referenced: ["0x0180", 80],
   TransactionFeePaid: ["0x0200", 64],
   FeesBurned: ["0x0201", 16],
   Cleared: ["0x0300", 36],
   Computed: ["0x0400", 8],
+  BatchInterrupted: ["0x0500", 10],
   BatchCompleted: ["0x0501", 0],
+  BatchCompletedWithErrors: ["0x0502", 0],
+  ItemCompleted: ["0x0503", 0],
+  ItemFailed: ["0x0504", 6],
   Bonded: ["0x0600", 48],
   Unbonded: ["0x0601", 48],
   NewValidators: ["0x0602", 4],
@@ -29,12 +35,18 @@ export const EVENTS = {
   Approved: ["0x0701", 64],
   Cancelled: ["0x0702", 0],
   NewCouncil: ["0x0703", 0],
+  Authored: ["0x0a00", 64],
+  NewMultisig: ["0x0b00", 96],
+  MultisigApproval: ["0x0b01", 104],
+  MultisigExecuted: ["0x0b02", 105],
+  MultisigCancelled: ["0x0b03", 104],
+  Dispatched: ["0x0c00", 69],
 } as const;
 
 export type EventName = keyof typeof EVENTS;
 
-/** 4 MiB, less 16 KiB and the count of records that comes before them. */
-const PAGE_BYTES = 2 ** 22 - 2 ** 14 - 4;
+/** 4 MiB, less room for one transaction's records, and the count that comes before them all. */
+const pageBytesOf = (version: number) => 2 ** 22 - 2 ** (version >= 6 ? 17 : 14) - 4;
 const NAMES = new Map(
   Object.entries(EVENTS).map(([name, [id]]) => [Number(id), name as EventName]),
 );
@@ -60,6 +72,19 @@ export const Failure = {
   NotNewer: "0x030703000000",
   NoMetadata: "0x030704000000",
   NotScheduled: "0x030705000000",
+  MinimumThreshold: "0x030b00000000",
+  AlreadyApproved: "0x030b01000000",
+  TooFewSignatories: "0x030b03000000",
+  SignatoriesOutOfOrder: "0x030b05000000",
+  SenderInSignatories: "0x030b06000000",
+  NotFound: "0x030b07000000",
+  NotOwner: "0x030b08000000",
+  NoTimepoint: "0x030b09000000",
+  WrongTimepoint: "0x030b0a000000",
+  UnexpectedTimepoint: "0x030b0b000000",
+  Future: "0x030c01000000",
+  Stale: "0x030c02000000",
+  Expired: "0x030c03000000",
 } as const;
 export type Failure = (typeof Failure)[keyof typeof Failure];
 
@@ -101,10 +126,17 @@ export class Events {
     this.starts.push(at);
   }
 
+  /** Those of a transaction's first such event from that record on. */
+  fieldsOf(name: EventName, first: number): Buffer | undefined {
+    const [id, size] = EVENTS[name];
+    const start = this.starts.slice(first, -1).find((at) => this.bytes.readUInt16BE(at + 5) === Number(id));
+    return start === undefined ? undefined : Buffer.from(this.bytes.subarray(start + 7, start + 7 + size));
+  }
+
   /** To be called after each transaction's last event. */
-  endTransaction(): void {
+  endTransaction(version: number): void {
     const pageBytes = this.starts[this.count] - this.starts[this.pageStarts.at(-1)!];
-    if (pageBytes > PAGE_BYTES) this.pageStarts.push(this.count);
+    if (pageBytes > pageBytesOf(version)) this.pageStarts.push(this.count);
   }
 
   pages(): Buffer[] {
@@ -141,6 +173,7 @@ export function readPage(cursor: Cursor): RecordedEvent[] {
       cursor.pass(3);
     }
     const fields = cursor.take(EVENTS[name][1]);
+    if (name === "Referenced") cursor.bytes();
     cursor.pass(1);
     return { name, transaction, aborted, fields };
   });

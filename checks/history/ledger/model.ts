@@ -14,10 +14,12 @@ import { Stake } from "./stake/records.js";
 import { applyReport, readReport, type Report } from "./stake/reports.js";
 import { type Drawn, statedSeed, takeDraw } from "./stake/seed.js";
 import { isNewer, noteVersion } from "./council.js";
-import { versionOf } from "./sections.js";
+import { countAccounts, followBalances } from "./issuance.js";
+import { hasCompute, versionOf } from "./sections.js";
 import { blockHashKey, Key, keyOf, MIN_BALANCE, State } from "./state.js";
-import { FLAT_WEIGHT, isSignedFor, limitOf, readSigned, type Signed } from "./transactions.js";
+import { FLAT_WEIGHT, hasConsent, isOffered, isSignedFor, limitOf, readSigned, type Signed } from "./transactions.js";
 import type { Trie } from "./trie.js";
+import { useSponsoredNonce } from "./wrappers.js";
 
 const MAX_LIMIT = 1e9;
 const HASHES_KEPT = 4096;
@@ -85,6 +87,7 @@ class BlockRun {
   private readonly notes: Notes = { offenders: [], fuel: 0 };
   private readonly params: Params;
   private readonly stake: Stake;
+  private readonly hasCompute: boolean;
 
   constructor(
     private readonly block: Block,
@@ -93,6 +96,7 @@ class BlockRun {
   ) {
     this.params = readParams(state.read(Key.Params, PARAMS_SIZE));
     this.stake = new Stake(state);
+    this.hasCompute = hasCompute(state.parent.get(Key.Code)!);
   }
 
   begin(): void {
@@ -105,6 +109,7 @@ class BlockRun {
       state.set(Key.Totals, uint(32, state.uint(Key.Totals) + state.uint(Key.Total)));
       state.set(Key.Total, undefined);
     }
+    countAccounts(state, this.params.beginFuel);
     this.notes.draw = takeDraw(this.stake, block);
   }
 
@@ -118,7 +123,7 @@ class BlockRun {
       ? this.applyReport(index, report, metering)
       : this.applySigned(index, signed!, metering);
     if (problem) return problem;
-    events.endTransaction();
+    events.endTransaction(this.version);
 
     const limit = signed ? limitOf(signed.call) : FLAT_WEIGHT;
     if (report || this.bills.get(index)!.isCurrent) {
@@ -142,11 +147,13 @@ class BlockRun {
     state.events.emit("ExtrinsicSuccess", INHERENT_INFO, NO_FUEL);
     state.events.transaction = undefined;
     const payee = stake.key(block.author!)?.owner ?? block.author!;
+    if (this.version >= 6) state.events.emit("Authored", payee, block.author!);
     if (this.fees > 0n) settleFees(state, this.version, payee, this.fees, this.tips);
     movePrice(state, block.slot, isFull(params, load));
     const seed = statedSeed(stake) ?? block.parent!.seed?.value;
     const time = stake.advanceClock(block.slot);
     const elected = stake.isEpochEnd ? endEpoch(stake, time) : undefined;
+    if (this.version >= 6) followBalances(state);
     noteVersion(state, this.version);
     const upgrades = this.enact();
 
@@ -194,9 +201,10 @@ class BlockRun {
     if (uncertain && !metering && call.name !== "compute") {
       return { kind: "unknown", reason: "only its events could say whether a call aborted" };
     }
+    const refused = useSponsoredNonce(state, signed);
     const undo = state.mark();
     const failure =
-      uncertain && metering?.aborted ? Failure.Aborted : dispatch(state, sender, call);
+      uncertain && metering?.aborted ? Failure.Aborted : (refused ?? dispatch(state, sender, call));
     if (failure) undo();
 
     state.events.emit("TransactionFeePaid", sender, uint(16, bill.fee), uint(16, tip));
@@ -207,11 +215,13 @@ class BlockRun {
   /** Gives the reason for a refusal, or else takes the fee. */
   private admit(signed: Signed): string | Bill {
     const { state } = this;
+    if (!isOffered(signed.call, this.version, this.hasCompute)) return "malformed";
     if (limitOf(signed.call) > MAX_LIMIT) return "fuel";
     const birth = signed.era && birthOf(signed.era, state.number);
     const eraHash = birth === undefined ? state.genesisHash : birth >= 0 && state.blockHash(birth);
     if (!eraHash) return "era";
     if (state.isJudged && !isSignedFor(signed, state.genesisHash, eraHash)) return "signature";
+    if (state.isJudged && !hasConsent(signed, state.genesisHash)) return "signature";
 
     const account = state.account(signed.sender);
     if (!account) return "account";

@@ -1,5 +1,6 @@
 // What a program says of itself (spec P12).
 
+import { remembering } from "../collections.js";
 import { Cursor } from "../scale.js";
 import { isMetadata } from "./metadata.js";
 
@@ -13,6 +14,9 @@ export function versionOf(code: Buffer): number {
   }
   return versions.get(code)!;
 }
+
+/** From version 6 on, only the edition for tests has `compute.run`. */
+export const hasCompute = remembering((code: Buffer) => code.includes("pallet_compute"));
 
 export function hasMetadata(code: Buffer): boolean {
   const [first, later] = ["", "_v15"].map((ending) => sectionOf(code, `tessera_metadata${ending}`));

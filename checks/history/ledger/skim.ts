@@ -4,8 +4,9 @@
 import type { Block } from "../chain.js";
 import type { Hex } from "../scale.js";
 import { Events } from "./events.js";
+import { takesCensus } from "./issuance.js";
 import { runBlock } from "./model.js";
-import { type Account, State } from "./state.js";
+import { type Account, State, worthOf } from "./state.js";
 import type { Trie } from "./trie.js";
 
 /** Accounts that the trie has yet to be told of. Undefined for one that was reaped. */
@@ -18,7 +19,8 @@ class NoEvents extends Events {
 class SkimmedState extends State {
   override readonly events = new NoEvents();
   override readonly isJudged = false;
-  private undone: [Hex, Account | undefined][] = [];
+  /** What each write replaced, oldest first. */
+  private readonly replaced: [Hex, Account | undefined][] = [];
 
   constructor(
     private readonly unwritten: Unwritten,
@@ -35,15 +37,20 @@ class SkimmedState extends State {
 
   override mark(): () => void {
     const undo = super.mark();
-    this.undone = [];
+    const kept = this.replaced.length;
     return () => {
       undo();
-      for (const [id, account] of this.undone.toReversed()) this.unwritten.set(id, account);
+      for (const [id, account] of this.replaced.splice(kept).reverse()) this.unwritten.set(id, account);
     };
   }
 
+  override gains(): [Hex, bigint][] {
+    const before = new Map(this.replaced.toReversed());
+    return [...before].map(([id, was]) => [id, worthOf(this.account(id)) - worthOf(was)]);
+  }
+
   override write(id: Hex, account: Account | undefined): void {
-    this.undone.push([id, this.account(id)]);
+    this.replaced.push([id, this.account(id)]);
     this.unwritten.set(id, account);
   }
 }
@@ -59,6 +66,8 @@ export class Skimmer {
 
   /** False if the block has no state. A true answer does not say that it is valid. */
   pass(block: Block): boolean {
+    // A census reads accounts from the trie.
+    if (takesCensus(this.trie)) this.state();
     const state = new SkimmedState(this.unwritten, this.trie, block.number, this.genesisHash);
     const result = runBlock(block, state);
     if (result.kind === "valid") this.trie = result.trie;

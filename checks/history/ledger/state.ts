@@ -28,6 +28,10 @@ export const Key = {
   Params: prefix("System", "Params"),
   Now: prefix("Timestamp", "Now"),
   Author: prefix("Authorship", "Author"),
+  TotalIssuance: prefix("Balances", "TotalIssuance"),
+  Census: prefix("Balances", "Census"),
+  Multisigs: prefix("Multisig", "Multisigs"),
+  SponsoredNonces: prefix("MetaTx", "Nonces"),
   Total: prefix("TransactionPayment", "Total"),
   Totals: prefix("TransactionPayment", "Totals"),
   Multiplier: prefix("TransactionPayment", "Multiplier"),
@@ -91,6 +95,10 @@ export interface Account {
   nonce: number;
   free: bigint;
   reserved: bigint;
+}
+
+export function worthOf(account: Account | undefined): bigint {
+  return account ? account.free + account.reserved : 0n;
 }
 
 function encodeAccount({ nonce, free, reserved }: Account): Buffer {
@@ -171,6 +179,11 @@ export class State {
   write(id: Hex, account: Account | undefined): void {
     this.set(accountKey(id), account && encodeAccount(account));
     this.written.add(id);
+  }
+
+  /** By how much this block has so far changed all that each account holds. */
+  gains(): [Hex, bigint][] {
+    return [...this.written].map((id) => [id, worthOf(this.account(id)) - worthOf(this.account(id, this.parent))]);
   }
 
   /** Gives what undoes all that is done from now on. */

@@ -7,14 +7,17 @@ import {
   isSignedByEcdsa,
   isSignedBySr25519,
 } from "../crypto.js";
-import { concat, Cursor, type Hex, uint } from "../scale.js";
+import { concat, Cursor, hex, type Hex, uint } from "../scale.js";
 
 export type Call = { weight: number } & (
   | { name: "transfer"; dest: Hex; value: bigint | "all"; keepAlive: boolean }
   | { name: "put"; key: Buffer; value: Buffer | undefined }
   | { name: "clearFrom"; start: Buffer; count: number }
   | { name: "compute"; steps: number; memory: number }
-  | { name: "batch"; calls: Call[] }
+  | { name: "remark"; text: Buffer; withEvent: boolean }
+  | { name: "batch"; calls: Call[]; onFailure: "undo" | "stop" | "skip" }
+  | ({ name: "multisig"; action: "alone" | "approve" | "cancel"; inner?: Call } & Operation)
+  | ({ name: "sponsored"; signer: Hex; nonce: number; lastBlock: number; inner: Call } & Signature)
   | { name: "bond" | "unbond"; value: bigint }
   | { name: "register"; key: Hex; proof: Buffer }
   | { name: "stepDown" }
@@ -24,6 +27,10 @@ export type Call = { weight: number } & (
   | { name: "approve"; proposal: Hex }
   | { name: "setCouncil"; encoded: Buffer }
 );
+
+type Operation = { threshold: number; others: Hex[]; height?: number; hash: Hex };
+/** `covered` is all that follows the signature. */
+type Signature = { scheme: number; signature: Buffer; covered: Buffer };
 
 export type Named<Name> = Call & { name: Name };
 
@@ -53,16 +60,29 @@ export const FLAT_WEIGHT = 4e6;
 export const TRANSFER_WEIGHT = 8e5;
 const TOLL_RESERVE = 8e5;
 
-/** The calls of a batch, or else the call itself. */
+/** The call, and all that lie within it. */
 export function partsOf(call: Call): Call[] {
-  return call.name === "batch" ? call.calls : [call];
+  if (call.name === "batch") return [call, ...call.calls.flatMap(partsOf)];
+  return "inner" in call && call.inner ? [call, ...partsOf(call.inner)] : [call];
 }
 
 /** The fuel that its dispatch may use. */
 export function limitOf(call: Call): number {
-  const transfers = partsOf(call).filter((one) => one.name === "transfer");
+  const parts = partsOf(call);
+  const transfers = parts.filter((one) => one.name === "transfer");
+  const multisigs = parts.filter((one) => one.name === "multisig");
   const mayReap = transfers.some(({ keepAlive }) => !keepAlive);
-  return call.weight + TOLL_RESERVE * (transfers.length + Number(mayReap));
+  return call.weight + TOLL_RESERVE * (transfers.length + 3 * multisigs.length + Number(mayReap));
+}
+
+/** Whether a program of this version has every part of the call. */
+export function isOffered(call: Call, version: number, hasCompute: boolean): boolean {
+  return partsOf(call).every((one) => {
+    if (one.name === "compute") return hasCompute;
+    if (version >= 6) return true;
+    if (one.name === "batch") return one.onFailure === "undo" && one.calls.length <= 16;
+    return !["remark", "multisig", "sponsored"].includes(one.name);
+  });
 }
 
 /** The cursor must have one transaction, and nothing else. */
@@ -79,7 +99,7 @@ export function readSigned(cursor: Cursor): Signed {
   const nonce = cursor.count(2 ** 32 - 2);
   const tip = cursor.compact(2n ** 62n);
   const callAt = cursor.at;
-  const call = readCall(cursor, false);
+  const call = readCall(cursor, []);
   return { sender, scheme, era, nonce, tip, call, bytes: cursor.source, extensionsAt, callAt };
 }
 
@@ -100,6 +120,13 @@ export function isSignedFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | 
   const { size, verify } = SCHEMES[signed.scheme];
   const signature = signed.bytes.subarray(signed.extensionsAt - size, signed.extensionsAt);
   return !hasSmallOrder(signed.sender) && verify(signed.sender, message, signature);
+}
+
+/** True of any call that is not sponsored. */
+export function hasConsent({ sender, call }: Signed, genesisHash: Hex): boolean {
+  if (call.name !== "sponsored") return true;
+  const message = concat(Buffer.from("tessera/sponsored"), genesisHash, sender, blake256(call.covered));
+  return !hasSmallOrder(call.signer) && SCHEMES[call.scheme].verify(call.signer, message, call.signature);
 }
 
 export function readCouncil(cursor: Cursor): { threshold: number; members: Hex[] } {
@@ -126,11 +153,52 @@ function readEra(cursor: Cursor): Signed["era"] {
   return { period, phase };
 }
 
-function readCall(cursor: Cursor, inBatch: boolean): Call {
+function readBatch(cursor: Cursor, indices: string, within: Call["name"][]): Call {
+  cursor.require(!within.includes("batch"));
+  const onFailure = indices === "0502" ? "undo" : indices === "0500" ? "stop" : "skip";
+  const calls = cursor.vec(() => readCall(cursor, [...within, "batch"]), 256);
+  const arePlain = calls.every(({ name }) => name === "transfer" || name === "remark");
+  cursor.require(onFailure === "undo" || arePlain);
+  return { name: "batch", calls, onFailure, weight: calls.reduce((sum, { weight }) => sum + weight, 1e5) };
+}
+
+function readMultisig(cursor: Cursor, indices: string, within: Call["name"][]): Call {
+  cursor.require(!within.includes("multisig"));
+  const action = indices === "0b00" ? "alone" : indices === "0b03" ? "cancel" : "approve";
+  const threshold = action === "alone" ? 1 : cursor.number(2);
+  const others = cursor.vec(() => cursor.hash(), 99);
+  const hasTimepoint = action === "cancel" || (action === "approve" && readBool(cursor));
+  const height = hasTimepoint ? cursor.take(8).readUInt32LE() : undefined;
+  const start = cursor.at;
+  const inner = indices <= "0b01" ? readCall(cursor, [...within, "multisig"]) : undefined;
+  const hash = inner ? hex(blake256(cursor.since(start))) : cursor.hash();
+  for (let left = action === "approve" ? 2 : 0; left > 0; left--) cursor.compact(2n ** 64n);
+  const weight = 1e6 + (inner?.weight ?? 0);
+  return { name: "multisig", action, threshold, others, height, hash, inner, weight };
+}
+
+function readSponsored(cursor: Cursor): Call {
+  const scheme = cursor.number(1);
+  cursor.require(scheme < SCHEMES.length);
+  const signature = cursor.take(SCHEMES[scheme].size);
+  const start = cursor.at;
+  const [signer, nonce, lastBlock] = [cursor.hash(), cursor.number(4), cursor.number(4)];
+  cursor.require(nonce < 2 ** 32 - 1);
+  const inner = readCall(cursor, ["sponsored"]);
+  const signed = { scheme, signature, covered: cursor.since(start) };
+  return { name: "sponsored", signer, nonce, lastBlock, inner, ...signed, weight: 5e5 + inner.weight };
+}
+
+function readCall(cursor: Cursor, within: Call["name"][]): Call {
   const amount = () => cursor.compact(2n ** 128n);
   const weight = FLAT_WEIGHT;
   const indices = cursor.take(2).toString("hex");
   switch (indices) {
+    case "0000":
+    case "0007": {
+      const text = cursor.bytes(65_536);
+      return { name: "remark", text, withEvent: indices === "0007", weight: 2e5 + 10 * text.length };
+    }
     case "0100":
     case "0103": {
       const keepAlive = indices === "0103";
@@ -166,11 +234,18 @@ function readCall(cursor: Cursor, inBatch: boolean): Call {
       const steps = cursor.number(4) + cursor.number(2) + cursor.number(2);
       return { name: "compute", steps, memory: cursor.number(4), weight: cursor.number(4) };
     }
-    case "0502": {
-      cursor.require(!inBatch);
-      const calls = cursor.vec(() => readCall(cursor, true), 16);
-      return { name: "batch", calls, weight: calls.reduce((sum, { weight }) => sum + weight, 1e5) };
-    }
+    case "0500":
+    case "0502":
+    case "0504":
+      return readBatch(cursor, indices, within);
+    case "0b00":
+    case "0b01":
+    case "0b02":
+    case "0b03":
+      return readMultisig(cursor, indices, within);
+    case "0c00":
+      cursor.require(within.length === 0);
+      return readSponsored(cursor);
     case "0600":
       return { name: "bond", value: amount(), weight };
     case "0601":
