@@ -20,6 +20,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.rpc.Ss58;
 import kestrel.rpc.json.DirectClient;
 import kestrel.store.disk.StoreFolder;
+import kestrel.txpool.NonceGaps;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.Call;
 import kestrel.wallet.Era;
@@ -169,6 +170,24 @@ class ReceiptsTest {
       assertThat(error.get("code").asInt()).isEqualTo(4007);
       assertThat(error.at("/data/transaction").asString()).isEqualTo(winner.hash().toString());
     }
+  }
+
+  @Test
+  void whatWaitsBehindAGapIsListedWithTheNonceThatItLacks() {
+    shop.pay(shop.payment(0, payee(0), TOKEN));
+    TestShop.begin(node, shop.payment(1, payee(0), TOKEN));
+    Transaction stuck = shop.payment(4, payee(0), TOKEN);
+    TestShop.begin(node, stuck);
+    String payer = Ss58.of(PAYER.key());
+
+    JsonNode all = node.rpc().call("tessera_waitingTransactions");
+    assertThat(all.toString())
+        .isEqualTo(
+            "[{\"transaction\":\"%s\",\"sender\":\"%s\",\"nonce\":4,\"missingNonce\":2}]",
+            stuck.hash(), payer);
+    assertThat(node.rpc().call("tessera_waitingTransactions", payer)).isEqualTo(all);
+    assertThat(node.rpc().call("tessera_waitingTransactions", payee(0).toString())).isEmpty();
+    assertThat(new NonceGaps(node.pool()).count()).isEqualTo(1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package kestrel.txpool;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -84,6 +85,16 @@ public final class SenderQueues {
 
   int readyCount() {
     return byAge.size() - notReady.size();
+  }
+
+  /** A view of one sender's by nonce, or with null of everyone's, oldest first. */
+  Collection<PooledTransaction> behindGaps(@Nullable Key sender) {
+    if (sender == null) {
+      return notReady;
+    }
+    return queues.get(sender) instanceof SenderQueue queue
+        ? queue.entries.tailMap(queue.firstGap).values()
+        : List.of();
   }
 
   /** Whether there is no room for one more of the least weight. */

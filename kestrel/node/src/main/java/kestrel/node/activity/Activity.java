@@ -137,6 +137,14 @@ public final class Activity implements Reasons {
         .register(registry);
   }
 
+  public void watchGaps(LongSupplier waiting) {
+    GaugeWithCallback.builder()
+        .name("kestrel_waiting_transactions")
+        .help("Pooled transactions that wait behind a nonce which is missing.")
+        .callback(out -> out.call((double) waiting.getAsLong()))
+        .register(registry);
+  }
+
   public void refused(SubmitResult result) {
     log.debug("The pool refused a transaction: {}", result);
     switch (result) {

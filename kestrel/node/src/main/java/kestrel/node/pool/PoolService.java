@@ -37,6 +37,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.RecentBlocks;
+import kestrel.txpool.NonceGaps;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PoolMaintainer;
 import kestrel.txpool.SubmitResult;
@@ -125,6 +126,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
         new WaitLimit(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait());
     this.accepted = new AcceptedTransactions(pool, limits, waitLimit, this);
     activity.watchBacklog(accepted::backlog);
+    activity.watchGaps(new NonceGaps(pool)::count);
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
