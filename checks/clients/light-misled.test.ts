@@ -76,7 +76,7 @@ test("an account and a payment are read as the chain's own program describes the
 
   assert.deepEqual([free, reserved, from, to], [0n, 7n * TSR, payee.id, payer.id]);
   assert.match(balance, /Free +0 TSR\nReserved +7 TSR/);
-  assert.match(payment, new RegExp(`${payee.id} paid ${payer.id} 1 TSR`));
+  assert.match(payment, new RegExp(`${payee.pair.address} paid ${payer.pair.address} 1 TSR`));
 });
 
 test("an answer that a slow node has let grow too old is not given", async (t) => {

@@ -119,7 +119,10 @@ describe("a light client", () => {
     const { stdout } = await promisify(execFile)("bash", ["-ec", script], { cwd: ROOT, env });
     assert.match(
       stdout,
-      new RegExp(`Free +7 TSR.* paid ${payee.id} 7 TSR.*free: ${AMOUNT}n.*succeeded: true`, "s"),
+      new RegExp(
+        `Free +7 TSR.* paid ${payee.pair.address} 7 TSR.*free: ${AMOUNT}n.*succeeded: true`,
+        "s",
+      ),
     );
     guide.assertFollowed();
   });

@@ -12,6 +12,6 @@ The two light clients were read for the same fault. Both already fail with "the 
 **Considered.** Guessing from the balance at a later block is wrong as soon as the account has other traffic.
 Under a program that writes no events, the command still exits with 0, and says that the program does not tell. Nobody could ever learn more, and an error would make such a chain's commands unusable in scripts.
 
-**Not cured.** The outcome is still lost to a node that has pruned it. `tessera_nonceFate` would have to store it.
+**Cured later.** Events now [last as long as bodies](../../decisions/users/receipts.md), and the command asks for the receipt. The wording above remains for an Ordo, and for a Kestrel that never executed the block.
 
-**Test.** `SubmissionTest.onceItsEventsArePrunedNothingIsGuessedOfItsOutcome`.
+**Test.** `SubmissionTest.onceItsEventsArePrunedNothingIsGuessedOfItsOutcome`, and `aReceiptGivesTheOutcomeAfterItsStateIsPrunedAndUnderAnyProgram`.

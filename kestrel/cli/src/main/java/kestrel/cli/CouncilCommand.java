@@ -9,6 +9,7 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.rpc.Ss58;
 import kestrel.wallet.Call;
 import kestrel.wallet.StorageItem;
 import picocli.CommandLine.Command;
@@ -32,7 +33,10 @@ public final class CouncilCommand {
     for (Key member : council.members()) {
       Optional<byte[]> approval = block.read(StorageItem.approval(member));
       System.out.println(
-          member + approval.map(hash -> "  approves " + Hex.encode(hash)).orElse(""));
+          member
+              + "  "
+              + Ss58.of(member)
+              + approval.map(hash -> "  approves " + Hex.encode(hash)).orElse(""));
     }
     Optional<byte[]> code = block.read(StorageItem.NEXT_CODE.key());
     System.out.println(

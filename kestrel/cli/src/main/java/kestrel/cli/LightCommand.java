@@ -131,7 +131,8 @@ final class LightCommand {
     }
     for (ProvenLedger.Transfer each : outcome.transfers()) {
       System.out.printf(
-          "%s paid %s %s%n", each.from(), each.to(), Amounts.format(each.amount(), token));
+          "%s paid %s %s%n",
+          Ss58.of(each.from()), Ss58.of(each.to()), Amounts.format(each.amount(), token));
     }
     System.out.println("It succeeded in finalized block " + block.number() + ".");
     return 0;

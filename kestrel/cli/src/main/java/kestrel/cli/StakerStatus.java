@@ -7,6 +7,7 @@ import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.rpc.Ss58;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.LastBlock;
@@ -32,6 +33,7 @@ record StakerStatus(RemoteBlock block, Key account) {
     String token = block.token();
     List<String> lines = new ArrayList<>();
     lines.add("Account     " + account);
+    lines.add("Address     " + Ss58.of(account));
     lines.add("Free        " + Amounts.format(free, token));
     lines.add(
         "Stake       %s (the least that may stand is %s)"

@@ -4,21 +4,16 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Hex;
-import kestrel.crypto.Key;
 import kestrel.execution.TransactionName;
 import kestrel.files.DurableFiles;
 import kestrel.node.config.Config;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
-import kestrel.protocol.scale.ScaleReader;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.CallError;
-import kestrel.wallet.ProgramEvent;
-import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NumericNode;
@@ -54,8 +49,8 @@ final class Submission {
 
   private sealed interface Outcome {}
 
-  private record Included(RemoteBlock block, int index, List<ProgramEvent> events)
-      implements Outcome {}
+  /** {@code token} is needed only for what was freed. */
+  private record Included(long number, Effects effects, String token) implements Outcome {}
 
   private record Unread(long number, String why) implements Outcome {}
 
@@ -250,18 +245,22 @@ final class Submission {
 
   private @Nullable Outcome read(Place found, RemoteBlock last) throws InterruptedException {
     long number = found.block.number();
-    if (found.block.isPruned()) {
+    JsonNode receipt =
+        node.reply("tessera_receipt", transaction.hash().toString()).at("/result/receipt");
+    Effects effects = receipt.isObject() ? Effects.ofReceipt(receipt) : null;
+    if (effects == null && found.block.isPruned()) {
       trouble = "this node no longer has that block's events. Ask an archive";
       return last.number() - number > BLOCKS_OF_LAG ? new Unread(number, trouble) : null;
     }
     try {
-      return new Included(found.block, found.index, found.block.events());
+      effects = effects == null ? Effects.ofState(found.block, found.index) : effects;
     } catch (DecodeException _) {
       return new Unread(number, "this version cannot read that block's events");
     }
+    return new Included(number, effects, effects.freed() == null ? "" : last.token());
   }
 
-  private static void report(Outcome outcome, Path file) throws InterruptedException {
+  private static void report(Outcome outcome, Path file) {
     switch (outcome) {
       case Included included -> report(included);
       case Unread(long number, String why) ->
@@ -286,55 +285,32 @@ final class Submission {
     }
   }
 
-  private static void report(Included included) throws InterruptedException {
-    String result = "Final, in block %d. This program does not say whether it succeeded.";
-    String effects = "";
-    for (ProgramEvent event : included.events) {
-      if (event.transaction() != included.index) {
-        continue;
-      }
-      if (event.kind() == ProgramEvent.Kind.EXTRINSIC_FAILED) {
-        throw new OperatorError(
-            "it failed in block %d: %s"
-                .formatted(included.block.number(), CallError.of(event).explanation()));
-      }
-      if (event.kind() == ProgramEvent.Kind.CANCELLED && !wasScheduled(included)) {
-        throw new OperatorError(
-            "it did nothing in block %d: %s"
-                .formatted(included.block.number(), CallError.NOT_SCHEDULED.explanation()));
-      }
-      if (event.kind() == ProgramEvent.Kind.UNBONDED) {
-        effects =
-            " It freed "
-                + Amounts.format(freedBy(event, included.block), included.block.token())
-                + ".";
-      }
-      if (event.kind() == ProgramEvent.Kind.EXTRINSIC_SUCCESS) {
-        result = "Done, in block %d.";
-      }
+  private static void report(Included included) {
+    long number = included.number;
+    Effects effects = included.effects;
+    if (effects.failure() != null) {
+      throw new OperatorError("it failed in block %d: %s".formatted(number, effects.failure()));
     }
-    System.out.println(result.formatted(included.block.number()) + effects);
-  }
-
-  /** The program frees no more than is staked, and succeeds all the same. */
-  private static BigInteger freedBy(ProgramEvent unbonded, RemoteBlock block) {
-    ScaleReader fields = new ScaleReader(unbonded.fields());
-    fields.skip(Key.BYTES);
-    BigInteger amount = Amounts.readU128(fields);
-    if (amount.signum() == 0) {
+    if (effects.isIdleCancel()) {
+      throw new OperatorError(
+          "it did nothing in block %d: %s"
+              .formatted(number, CallError.NOT_SCHEDULED.explanation()));
+    }
+    // The program frees no more than is staked, and succeeds all the same.
+    if (BigInteger.ZERO.equals(effects.freed())) {
       throw new OperatorError(
           "it is final in block %d, but freed nothing. See the account's stake with: kestrel validator status"
-              .formatted(block.number()));
+              .formatted(number));
     }
-    return amount;
-  }
-
-  /** A program of an earlier release lets a cancel succeed though it comes too late. */
-  private static boolean wasScheduled(Included cancel) throws InterruptedException {
-    return cancel.block.parent().read(StorageItem.UPGRADE_AT.key()).isPresent()
-        || cancel.events.stream()
-            .anyMatch(event ->
-                event.kind() == ProgramEvent.Kind.SCHEDULED && event.transaction() <= cancel.index);
+    String result =
+        effects.succeeded()
+            ? "Done, in block %d."
+            : "Final, in block %d. This program does not say whether it succeeded.";
+    String freed =
+        effects.freed() instanceof BigInteger amount
+            ? " It freed " + Amounts.format(amount, included.token) + "."
+            : "";
+    System.out.println(result.formatted(number) + freed);
   }
 
   /** Only these bytes can finish the payment safely, so they must outlast a power cut. */

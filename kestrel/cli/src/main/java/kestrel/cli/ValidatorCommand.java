@@ -15,6 +15,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.rpc.Ss58;
 import kestrel.store.GenesisFile;
 import kestrel.wallet.AccountKey;
 import kestrel.wallet.Amounts;
@@ -34,12 +35,18 @@ import picocli.CommandLine.Parameters;
 public final class ValidatorCommand {
   @Command(name = "new-account", description = "Makes an account's key, and prints the account.")
   void newAccount(@Mixin AccountFile file) throws IOException {
-    System.out.println(file.create().key());
+    show(file.create().key());
   }
 
   @Command(name = "address", description = "Prints the account that a key file holds.")
   void address(@Mixin AccountFile file) {
-    System.out.println(file.open().key());
+    show(file.open().key());
+  }
+
+  /** Scripts take the standard output, and people the address, which has a checksum. */
+  private static void show(Key account) {
+    System.out.println(account);
+    System.err.println("Its address, as wallets show it: " + Ss58.of(account));
   }
 
   @Command(name = "transfer", description = "Pays another account.")

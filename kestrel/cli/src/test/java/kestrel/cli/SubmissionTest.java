@@ -69,6 +69,9 @@ class SubmissionTest {
   /** The hash of what has used the nonce, if the node knows it. */
   private volatile @Nullable String rival;
 
+  /** What {@code tessera_receipt} finds, if the node serves that. */
+  private volatile @Nullable Map<String, Object> receipt;
+
   private volatile int nextNonce;
   private HttpServer node;
   private Path folder;
@@ -196,6 +199,23 @@ class SubmissionTest {
   }
 
   @Test
+  void aReceiptGivesTheOutcomeAfterItsStateIsPrunedAndUnderAnyProgram() throws IOException {
+    bond();
+    Files.writeString(folder.resolve("signed"), blocks.getFirst());
+    blocks.addAll(Collections.nCopies(70, TRANSACTION));
+    isPruned = true;
+    String file = folder.resolve("signed").toString();
+
+    receipt = Map.of("outcome", "succeeded");
+    run("submit", file);
+    receipt = Map.of("outcome", "failed", "error", "Balances.InsufficientBalance");
+    assertThatThrownBy(() -> run("submit", file))
+        .hasMessageEndingWith("it failed in block 1: the account has too little that is free");
+    receipt = Map.of("outcome", "failed", "error", "Multisig.TooFewSignatories");
+    assertThatThrownBy(() -> run("submit", file)).hasMessageEndingWith("TooFewSignatories");
+  }
+
+  @Test
   void underAProgramThatWritesNoEventsNothingIsCalledDone() {
     storage.remove(Hex.encode(StorageItem.EVENTS.key()));
     PrintStream console = System.out;
@@ -291,6 +311,8 @@ class SubmissionTest {
           rival instanceof String hash
               ? result(Map.of("transaction", hash, "block", Map.of("number", 1)))
               : error(4002);
+      case "tessera_receipt" ->
+          receipt == null ? error(-32601) : result(Map.of("receipt", receipt));
       case SUBMIT -> submit(first.asString());
       case "system_accountNextIndex" -> result(nextNonce);
       case "chain_getFinalizedHead" -> result(hashOf(height()));
