@@ -11,6 +11,7 @@ import kestrel.crypto.Hex;
 import kestrel.protocol.block.Transaction;
 import lab.network.RpcClient;
 import lab.network.RpcFailure;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -41,12 +42,22 @@ public final class Wallet implements AutoCloseable {
     GIVE_UP
   }
 
+  /** How the wallet learns that a transaction is final. */
+  public enum Awaited {
+    WATCH,
+
+    /** R6.3. No answer tells of acceptance, so the bytes are sent again until one decides them. */
+    RECEIPT
+  }
+
+  private static final int USURPED = 4007;
   private static final long FIRST_RETRY_MILLIS = 50;
   private static final long LAST_RETRY_MILLIS = 5_000;
 
   private final List<Endpoint> endpoints;
   private final Resending resending;
   private final OnRefusal onRefusal;
+  private final Awaited awaited;
 
   private final Map<Hash, Ticket> open = new ConcurrentHashMap<>();
 
@@ -60,6 +71,12 @@ public final class Wallet implements AutoCloseable {
   }
 
   public Wallet(List<Endpoint> endpoints, Resending resending, OnRefusal onRefusal) {
+    this(endpoints, resending, onRefusal, Awaited.WATCH);
+  }
+
+  public Wallet(
+      List<Endpoint> endpoints, Resending resending, OnRefusal onRefusal, Awaited awaited) {
+    this.awaited = awaited;
     this.resending = resending;
     this.onRefusal = onRefusal;
     this.endpoints = List.copyOf(endpoints);
@@ -108,7 +125,11 @@ public final class Wallet implements AutoCloseable {
       Endpoint endpoint = endpoints.get(Math.floorMod(route, endpoints.size()));
       Attempt attempt = new Attempt(ticket, ticket.watchAt(endpoint.name()), route, retryMillis);
       String hex = Hex.encode(ticket.transaction().encode());
-      endpoint.rpc().subscribe("author_submitAndWatchExtrinsic", attempt, hex);
+      if (awaited == Awaited.RECEIPT) {
+        endpoint.rpc().call("tessera_submitAndWait", hex).whenComplete(attempt::answered);
+      } else {
+        endpoint.rpc().subscribe("author_submitAndWatchExtrinsic", attempt, hex);
+      }
     }
   }
 
@@ -141,6 +162,27 @@ public final class Wallet implements AutoCloseable {
         retry(retryMillis);
       }
       return isOpen;
+    }
+
+    /** A receipt that is another transaction's, or has no outcome, is no notice. */
+    void answered(JsonNode receipt, @Nullable Throwable thrown) {
+      if (thrown != null && RpcFailure.of(thrown).code() != USURPED) {
+        lost(RpcFailure.of(thrown));
+        return;
+      }
+      watch.end();
+      if (thrown != null) {
+        fail("usurped");
+      } else if (receipt
+              .path("transaction")
+              .asString()
+              .equals(ticket.transaction().hash().toString())
+          && !receipt.path("outcome").asString("unknown").equals("unknown")) {
+        Hash block = Hash.fromHex(receipt.requiredAt("/block/hash").asString());
+        settle(ticket, new Ticket.Notice(watch.node(), block, watch.untilMillis()));
+      } else {
+        fail("wrong receipt");
+      }
     }
 
     @Override

@@ -64,6 +64,10 @@ public final class Watch {
 
   void fail(RpcFailure why) {
     failure = why;
+    end();
+  }
+
+  void end() {
     endedMillis = System.currentTimeMillis();
   }
 }

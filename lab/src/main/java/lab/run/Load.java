@@ -23,6 +23,7 @@ import lab.load.FinalizedBlocks;
 import lab.load.Spend;
 import lab.load.Ticket;
 import lab.load.Wallet;
+import lab.load.Wallet.Awaited;
 import lab.load.Wallet.OnRefusal;
 import lab.load.Wallet.Resending;
 import lab.load.Watch;
@@ -40,7 +41,8 @@ public final class Load implements AutoCloseable {
   private record Open(
       Ticket ticket, String stream, String node, boolean scored, boolean mustFinalize) {}
 
-  private record Route(List<LiveNode> through, Resending resending, OnRefusal onRefusal) {}
+  private record Route(
+      List<LiveNode> through, Resending resending, OnRefusal onRefusal, Awaited awaited) {}
 
   private final Recorder record;
   private final boolean mayLosePower;
@@ -85,7 +87,7 @@ public final class Load implements AutoCloseable {
   public Ticket send(
       Transaction transaction, String step, List<LiveNode> through, boolean mustFinalize) {
     Ticket ticket =
-        wallet(through, Resending.UNTIL_FINAL, OnRefusal.RETRY)
+        wallet(through, Resending.UNTIL_FINAL, OnRefusal.RETRY, Awaited.WATCH)
             .send(transaction, 0, System.currentTimeMillis());
     open.add(new Open(ticket, step, through.getFirst().name(), false, mustFinalize));
     return ticket;
@@ -96,7 +98,10 @@ public final class Load implements AutoCloseable {
     int route = sender.hashCode() >>> 2;
     Resending resending = stream.resends() ? Resending.UNTIL_FINAL : Resending.NEVER;
     OnRefusal onRefusal = stream.givesUp() ? OnRefusal.GIVE_UP : OnRefusal.RETRY;
-    Ticket ticket = wallet(through, resending, onRefusal).send(transaction, route, dueMillis);
+    Awaited awaited =
+        stream.signing().kind() == Traffic.Signing.Kind.TILL ? Awaited.RECEIPT : Awaited.WATCH;
+    Ticket ticket =
+        wallet(through, resending, onRefusal, awaited).send(transaction, route, dueMillis);
     if (mayLosePower) {
       // A cut ends the lab too, and the record must still say what the node has promised to keep.
       var _ = ticket.acceptance().thenAccept(watch -> record.writeNow(describe(ticket, watch)));
@@ -248,10 +253,11 @@ public final class Load implements AutoCloseable {
     return line;
   }
 
-  private Wallet wallet(List<LiveNode> through, Resending resending, OnRefusal onRefusal) {
+  private Wallet wallet(
+      List<LiveNode> through, Resending resending, OnRefusal onRefusal, Awaited awaited) {
     return wallets.computeIfAbsent(
-        new Route(through, resending, onRefusal),
-        _ -> new Wallet(endpoints(through), resending, onRefusal));
+        new Route(through, resending, onRefusal, awaited),
+        _ -> new Wallet(endpoints(through), resending, onRefusal, awaited));
   }
 
   private static List<Endpoint> endpoints(List<LiveNode> nodes) {

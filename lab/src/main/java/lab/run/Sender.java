@@ -70,7 +70,7 @@ final class Sender {
         new TrafficMix(users, site.plan().seed(), host.genesis().hash(), shape, random.nextLong());
     this.idle = new IdleSenders(first, senders);
     stream.ops().forEach((op, weight) -> ops.or(weight, op));
-    boolean isPlain = stream.signing().kind() == Traffic.Signing.Kind.PLAIN;
+    boolean isPlain = !stream.signing().followsThePrice();
     this.followed =
         IntStream.range(first, isPlain ? first : first + senders).mapToObj(users::signer).toList();
     followed.forEach(sender -> host.load().fees().follow(sender.key(), stream.name()));
@@ -103,7 +103,7 @@ final class Sender {
   private void pay(TrafficMix.Order order, long dueMillis, StockWallet wallet, Bots bots)
       throws InterruptedException {
     switch (stream.signing().kind()) {
-      case PLAIN -> {
+      case PLAIN, TILL -> {
         Transaction transaction = mix.sign(order);
         Activities.sleepUntil(dueMillis);
         send(order, transaction, dueMillis);

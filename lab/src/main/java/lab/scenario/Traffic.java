@@ -65,16 +65,22 @@ public record Traffic(
       boolean signsAgain,
       int backdates,
       int addresses) {
-    /** {@code PLAIN} signs with no expiry. */
+    /** {@code PLAIN} signs with no expiry. So does {@code TILL}, which waits for a receipt. */
     public enum Kind {
       PLAIN,
+      TILL,
       STOCK,
       BOT
     }
 
+    public boolean followsThePrice() {
+      return kind == Kind.STOCK || kind == Kind.BOT;
+    }
+
     static Signing read(Section in) {
       return new Signing(
-          Kind.valueOf(in.choice("wallet", "plain", "stock", "bot").toUpperCase(Locale.ROOT)),
+          Kind.valueOf(
+              in.choice("wallet", "plain", "till", "stock", "bot").toUpperCase(Locale.ROOT)),
           in.number("tip_quotes", 0),
           in.number("budget", Double.POSITIVE_INFINITY),
           in.flag("signs_again", false),

@@ -53,6 +53,38 @@ class RefusalsTest {
   }
 
   @Test
+  void aTillSendsAgainUntilItHasItsOwnReceipt() throws IOException {
+    Transaction payment = Transaction.ofContent(new byte[1]);
+    Queue<Integer> left = new ArrayDeque<>(List.of(UNCONFIRMED, FULL));
+    Methods methods = new Methods();
+    methods.add(
+        "tessera_submitAndWait",
+        _ -> {
+          if (left.poll() instanceof Integer code) {
+            throw new RpcError(code, "Not now", null);
+          }
+          var block = Map.of("hash", Hash.ZERO.toString());
+          return Map.of(
+              "transaction", payment.hash().toString(), "outcome", "failed", "block", block);
+        });
+    try (FakeNode node = FakeNode.serving(methods);
+        Wallet wallet =
+            new Wallet(
+                List.of(new Endpoint("fake", node.rpc())),
+                Wallet.Resending.NEVER,
+                OnRefusal.RETRY,
+                Wallet.Awaited.RECEIPT)) {
+      Ticket ticket = wallet.send(payment, 0, 0);
+      ticket.taken().orTimeout(30, SECONDS).join();
+      assertThat(ticket.notice()).extracting(Ticket.Notice::block).isEqualTo(Hash.ZERO);
+      assertThat(ticket.watches()).hasSize(3);
+
+      Ticket other = wallet.send(Transaction.ofContent(new byte[2]), 0, 0);
+      assertThat(other.taken().orTimeout(30, SECONDS).join()).isFalse();
+    }
+  }
+
+  @Test
   void theNextPaymentTakesARefusedNonceAndNoSenderHasTwoUnanswered() {
     IdleSenders senders = new IdleSenders(10, 2);
     Order order = new Order(11, new Draft(Hash.ZERO, 99, new Call.Delete(new byte[1])));
