@@ -303,6 +303,30 @@ function otherLies(runs: Runs): Lie[] {
       tell: saying(({ finalized }) => ({ status: "unused", finalized })),
     },
     {
+      promise: 390,
+      name: "a receipt with another fee",
+      fits: answerTo(
+        "tessera_receiptByNonce",
+        ({ result }) => result.receipt?.events[0].name === "Transfer",
+      ),
+      tell: saying((result) => ({ ...result, receipt: { ...result.receipt, fee: "1" } })),
+    },
+    {
+      promise: 392,
+      name: "pruned, for events that must be kept",
+      fits: answerTo("tessera_events"),
+      tell: (line) => [{ ...line, result: undefined, error: { code: Code.Pruned } }],
+    },
+    {
+      promise: 393,
+      name: "a page that lacks its first event",
+      fits: answerTo(
+        "tessera_events",
+        ({ result }) => result.events[0]?.name === "Transfer" && result.next.endsWith("-0"),
+      ),
+      tell: saying((result) => ({ ...result, events: result.events.slice(1) })),
+    },
+    {
       promise: 72,
       name: "catching up, to a library that connects",
       fits: answerTo("state_getRuntimeVersion"),

@@ -23,6 +23,8 @@ interface Account {
 export class State {
   version = 1;
   nonces = new Map<Hex, number>();
+  /** What each of this block's modelled transactions paid, and whether it moved money. */
+  readonly results = new Map<Hex, { fee: bigint; hasMoved: boolean }>();
   private approvals = new Map<Hex, Hex>();
   private upgrade?: { at: number; version: number };
   private oldFeesUntil = 0;
@@ -82,9 +84,11 @@ export class State {
     const birth = era ? number - ((number - era.phase) % era.period) : Infinity;
     const payer = this.account(sender)!;
     const { base, perByte, perFuel } = PRICES[birth < this.oldFeesUntil ? 1 : this.version];
-    payer.free -= BigInt(base + perByte * length + perFuel * weight!) + tip!;
+    const fee = BigInt(base + perByte * length + perFuel * weight!) + tip!;
+    const afterFee = (payer.free -= fee);
     if (key) this.store(payer, key, item);
     else if (to !== sender) this.transfer(payer, to!, value!);
+    this.results.set(transaction.hash, { fee, hasMoved: !key && payer.free !== afterFee });
     this.save(sender, payer);
   }
 

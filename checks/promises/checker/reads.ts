@@ -8,6 +8,7 @@ import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
 import { NextNonces, UNSEEN_MILLIS } from "./nonces.js";
+import { RECEIPT_METHODS, Receipts } from "./receipts.js";
 import { RightAnswers } from "./right-answers.js";
 import type { Rivals } from "./rivals.js";
 
@@ -62,6 +63,7 @@ function isFate({ method, error }: Line): boolean {
 export class Reads {
   private readonly right: RightAnswers;
   private readonly nonces: NextNonces;
+  private readonly receipts: Receipts;
   private readonly answers = new Map<string, string>();
   private readonly justifiedAt = new Map<string, number>();
   private readonly lastOfFeed = new Map<string, Block>();
@@ -74,6 +76,7 @@ export class Reads {
   ) {
     this.right = new RightAnswers(evidence.blocks, new Set(evidence.runs.setup.modelled));
     this.nonces = new NextNonces(evidence);
+    this.receipts = new Receipts(evidence, rivals);
   }
 
   check(): void {
@@ -82,6 +85,8 @@ export class Reads {
       const read = this.readOf(line);
       this.evidence.noteIfEarly(line, `${line.method}${namesABlock(read) ? "(block)" : ""}`);
       if (isFate(line)) this.rivals.checkFate(line, read.show);
+      else if (RECEIPT_METHODS.includes(line.method))
+        this.receipts.check(line, read.joinedAt, read.show);
       else if (!line.error) this.checkAnswer(read);
       else if (line.error.code !== Code.NoAnswer) this.checkError(read);
     }

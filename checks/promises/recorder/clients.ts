@@ -11,7 +11,7 @@ import { view } from "./chain-view.js";
 import { genesis, hasty, users, wallets } from "./genesis.js";
 import type { Machine } from "./machine.js";
 import { connected, nodes, SUBNET } from "./network.js";
-import { askAsLibrary, askEverything, askSomething } from "./questions.js";
+import { askAsLibrary, askAsShop, askEverything, askSomething } from "./questions.js";
 import { ask, askHistory, subscribe } from "./requests.js";
 import { luck, notStaged, record, stage } from "./run.js";
 import { busyUser, payment, submit } from "./traffic.js";
@@ -88,6 +88,7 @@ function keepAsking(node: Machine, link: Link): void {
     () => askHistory(node),
   );
   every(pace(60), () => askSomething(node));
+  every(pace(500), () => askAsShop(node));
   every(pace(380), () => askAsLibrary(node));
   every(() => luck.between(0, 1500), pay);
   every(pace(800), reuseNonce);

@@ -74,6 +74,14 @@ export function askSomething(node: Machine): Promise<unknown> {
   return put(node, luck.pick(QUESTIONS), someBlock(node));
 }
 
+/** Only Kestrel serves receipts and feeds (spec R6). */
+export async function askAsShop(node: Machine): Promise<void> {
+  if (node.client !== "kestrel") return;
+  await ask(node, "tessera_receiptByNonce", ...someNonce());
+  const from = Math.max(1, luck.pick([luck.below(view.height), view.height - luck.below(12)]));
+  await ask(node, "tessera_events", [busyUser().id], from, 40);
+}
+
 export function askAsLibrary(node: Machine): Promise<unknown> {
   return put(node, luck.pick(LIBRARY_QUESTIONS), someBlock(node));
 }
