@@ -31,10 +31,14 @@ export function accountId(text: string): Uint8Array {
   if (/^0x[0-9a-f]{64}$/i.test(text)) return fromHex(text);
   demand(/^[1-9A-HJ-NP-Za-km-z]{48}$/.test(text), `${text} is neither an address nor a 0x key`);
   const bytes = base58.decode(text);
-  const checksum = blake2b(concatBytes(utf8ToBytes("SS58PRE"), bytes.slice(0, 33))).slice(0, 2);
-  demand(
-    bytes[0] === SS58_PREFIX && toHex(bytes.slice(33)) === toHex(checksum),
-    `${text} is mistyped, or of another network`,
-  );
-  return bytes.slice(1, 33);
+  const id = bytes.slice(1, 33);
+  demand(addressOf(toHex(id)) === text, `${text} is mistyped, or of another network`);
+  return id;
+}
+
+/** An account as wallets and events show it. */
+export function addressOf(account: string): string {
+  const body = concatBytes(Uint8Array.of(SS58_PREFIX), accountId(account));
+  const checksum = blake2b(concatBytes(utf8ToBytes("SS58PRE"), body)).slice(0, 2);
+  return base58.encode(concatBytes(body, checksum));
 }

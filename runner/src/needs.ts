@@ -46,6 +46,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
     { cores: 4, seconds: 130 },
   ],
   [/^checks\/clients\/launching\./, { cores: 4, seconds: 200 }],
+  [/^checks\/clients\/payments-guide/, { seconds: 30, uses: ["programs", "light"] }],
   [/^checks\/clients\/light/, { cores: 3, seconds: 90, uses: ["programs", "light"] }],
   [
     /^light\/test\/ledger|\/(ProposedProgram|InitCommand|Genesis\w+|Receipts|EventFeed)Test/,

@@ -1,8 +1,6 @@
 // A wallet loses the answer to a payment, and does what docs/applications.md says and nothing more.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { accountKey, call, readAccount, TSR } from "../../attacks/protocol/transactions.js";
 import { recipe } from "../../clients/recipe.js";
 import { CLIENTS, type Hex, launcher } from "../../clients/repository.js";
@@ -10,6 +8,7 @@ import { concat } from "../../history/scale.js";
 import { Code } from "../../promises/common/answers.js";
 import { command } from "../../promises/common/layout.js";
 import { hashOf } from "../../promises/common/program.js";
+import { cableTo } from "../harness/cable.js";
 import type { Case } from "../harness/case.js";
 import type { Node } from "../harness/node.js";
 import { Site } from "../harness/site.js";
@@ -97,25 +96,6 @@ export const refusedForFunds: Case = {
     await order.assertPaidOnce(node);
   },
 };
-
-/** A way to this node that can be cut. */
-async function cableTo({ endpoint }: Node) {
-  const sockets: Socket[] = [];
-  const cable = { isCut: false, address: "", cut };
-  const server = createServer((caller) => {
-    if (cable.isCut) return caller.destroy();
-    const ends = [caller, connect(endpoint)];
-    sockets.push(...ends);
-    ends.forEach((end, at) => end.on("error", () => ends[1 - at].destroy()).pipe(ends[1 - at]));
-  });
-  await once(server.listen(0, endpoint.host), "listening");
-  cable.address = `${endpoint.host}:${(server.address() as AddressInfo).port}`;
-  function cut() {
-    cable.isCut = true;
-    sockets.forEach((socket) => socket.destroy());
-  }
-  return cable;
-}
 
 export const joinedNode: Case = {
   bug: "joined-node-finds-nothing",

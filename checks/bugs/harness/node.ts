@@ -66,9 +66,11 @@ export class Node {
     fs.writeFileSync(this.config, toToml(Object.assign(this.settings, changes)));
   }
 
-  start(): this {
+  /** Its command can be run by another, such as `taskset`. */
+  start(...runner: string[]): this {
     const log = fs.openSync(`${this.home}/node.log`, "a");
-    const started = spawn(launcher(this.client), [this.verb, "--config", this.config], {
+    const [program, ...words] = [...runner, launcher(this.client), this.verb, "--config"];
+    const started = spawn(program, [...words, this.config], {
       stdio: ["ignore", log, log],
       env: { KESTREL_OPTS, ...process.env },
     });

@@ -3,7 +3,7 @@ import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { Signer, TSR } from "../../attacks/protocol/transactions.js";
-import { makeGenesis } from "../../clients/genesis.js";
+import { type FAST, makeGenesis, type PRESET } from "../../clients/genesis.js";
 import type { Client, Hex } from "../../clients/repository.js";
 import { SignatureWatch } from "../../clients/signatures.js";
 import { account, type Person, person } from "../../clients/wallet.js";
@@ -19,6 +19,8 @@ interface SiteOptions {
   validators?: number;
   accounts?: number;
   slotMillis?: number;
+  /** The rest of a preset, which may give the slot too. */
+  preset?: Partial<typeof PRESET & typeof FAST>;
   /** What genesis holds besides the payers' money. */
   state?: (members: Person[], payers: Person[]) => [Hex, Hex][];
 }
@@ -47,12 +49,12 @@ export class Site {
   }
 
   static async open(options: SiteOptions = {}): Promise<Site> {
-    const { validators = 1, accounts = 2, slotMillis = 1000, state } = options;
+    const { validators = 1, accounts = 2, slotMillis = 1000, preset, state } = options;
     const people = (role: string, length: number) =>
       Array.from({ length }, (_, index) => person(`${role} ${index}`));
     const [members, payers] = [people("validator", validators), people("payer", accounts)];
     const balances = payers.map(({ id }) => account(id, FUNDS));
-    const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis };
+    const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis, ...preset };
     const pairs = [...balances, ...(state?.(members, payers) ?? [])];
     const { file, hash } = await makeGenesis(members, pairs, clock);
 

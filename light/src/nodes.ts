@@ -1,0 +1,137 @@
+// Several nodes of one chain, of which one is asked for as long as it answers.
+
+import { demand } from "./bytes.js";
+import { HttpWire, NodeError, SocketWire, type WebSocketClass, type Wire } from "./wire.js";
+
+export interface NodeOptions {
+  genesisHash: string;
+  /** Their `ws://`, `wss://`, `http://` or `https://` addresses, in the order to try them. */
+  nodes: string[];
+  /** Needed for WebSockets before Node.js 22: the class of the package `ws`. */
+  WebSocket?: WebSocketClass;
+  /** After so long with no answer the next node is asked. Keep it above a slot and 2 s. */
+  patienceMillis?: number;
+  /** Hears of each failure that is followed by another try. */
+  onTrouble?: (node: string, error: Error) => void;
+}
+
+export type Call = (method: string, ...params: unknown[]) => Promise<any>;
+
+const PATIENCE_MILLIS = 10_000;
+const [FIRST_PAUSE_MILLIS, LAST_PAUSE_MILLIS] = [50, 2000];
+
+/** No room, catching up, diverged, behind, not confirmed, a set forgotten, and too many calls. */
+const PASSING = [1016, 4001, 4004, 4005, 4006, 4008, -32005];
+const WRONG_CHAIN = -1;
+/** Another node may have that history, method or chain, but this one will not. */
+const LACKING = [4002, -32601, -32603, WRONG_CHAIN];
+
+interface Connection {
+  wire: Wire;
+  checked?: Promise<void>;
+}
+
+export class Nodes {
+  private readonly connections = new Map<string, Connection>();
+  private current = 0;
+  private isClosed = false;
+
+  constructor(private readonly options: NodeOptions) {
+    const { genesisHash, nodes, WebSocket = globalThis.WebSocket } = options;
+    demand(/^0x[0-9a-f]{64}$/i.test(genesisHash), "genesisHash must be 0x and 64 hex digits");
+    demand(Array.isArray(nodes) && nodes.length > 0, "nodes must list at least one address");
+    for (const url of nodes) {
+      demand(/^(ws|http)s?:\/\//.test(url) && URL.canParse(url), `${url} is no node's address`);
+      demand(WebSocket || url.startsWith("http"), `${url} needs the option WebSocket`);
+    }
+    this.options = { ...options, nodes: [...new Set(nodes)], WebSocket };
+    // So that the first payment need not wait for a handshake.
+    this.connectionTo(nodes[0]);
+  }
+
+  /** The work must be safe to repeat. It ends only with an answer, a lasting error or the signal. */
+  async attempt<T>(work: (call: Call) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const { nodes, onTrouble } = this.options;
+    const lacking = new Map<number, NodeError>();
+    let index = this.current;
+    for (let tries = 1, pause = FIRST_PAUSE_MILLIS; ; tries++) {
+      signal?.throwIfAborted();
+      demand(!this.isClosed, "the client is closed");
+      let millis = 0;
+      try {
+        const call: Call = (method, ...params) => this.call(nodes[index], method, params);
+        const answer = await unlessAborted(work(call), signal);
+        this.current = index;
+        return answer;
+      } catch (error: any) {
+        signal?.throwIfAborted();
+        if (error instanceof NodeError && LACKING.includes(error.code)) {
+          lacking.set(index, error);
+          const all = [...lacking.values()];
+          if (all.length === nodes.length) throw all.find(({ code }) => code === 4002) ?? error;
+        } else if (error instanceof NodeError && !PASSING.includes(error.code)) {
+          throw error;
+        }
+        if (!this.isClosed) onTrouble?.(nodes[index], error);
+        millis = Math.min(Number(error.data?.retry_after_millis) || 0, 30_000);
+      }
+      do index = (index + 1) % nodes.length;
+      while (lacking.has(index));
+      if (tries % nodes.length === 0) {
+        millis = Math.max(millis, pause * (0.5 + Math.random() / 2));
+        pause = Math.min(2 * pause, LAST_PAUSE_MILLIS);
+      }
+      await unlessAborted(new Promise((done) => setTimeout(done, millis)), signal);
+    }
+  }
+
+  /** The genesis is asked for beside a connection's first call, so that it costs no round trip. */
+  private async call(url: string, method: string, params: unknown[]): Promise<unknown> {
+    const connection = this.connectionTo(url);
+    connection.checked ??= this.check(connection.wire, url).catch((error) => {
+      connection.checked = undefined;
+      throw error;
+    });
+    const [checked, answer] = await Promise.allSettled([
+      connection.checked,
+      connection.wire.call(method, params),
+    ]);
+    if (checked.status === "rejected") throw checked.reason;
+    if (answer.status === "rejected") throw answer.reason;
+    return answer.value;
+  }
+
+  private async check(wire: Wire, url: string): Promise<void> {
+    const genesis = await wire.call("chain_getBlockHash", [0]);
+    if (genesis !== this.options.genesisHash.toLowerCase()) {
+      throw new NodeError(WRONG_CHAIN, `${url} follows another chain`, genesis);
+    }
+  }
+
+  private connectionTo(url: string): Connection {
+    demand(!this.isClosed, "the client is closed");
+    let connection = this.connections.get(url);
+    if (!connection || connection.wire.hasEnded) {
+      const { patienceMillis = PATIENCE_MILLIS, WebSocket } = this.options;
+      const wire = url.startsWith("ws")
+        ? new SocketWire(url, patienceMillis, WebSocket!)
+        : new HttpWire(url, patienceMillis);
+      this.connections.set(url, (connection = { wire }));
+    }
+    return connection;
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.connections.forEach(({ wire }) => wire.close());
+  }
+}
+
+function unlessAborted<T>(work: Promise<T>, signal?: AbortSignal): Promise<T> {
+  if (!signal) return work;
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    signal.addEventListener("abort", abort);
+    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
+}
