@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import kestrel.crypto.Key;
-import kestrel.rpc.Ss58;
 import kestrel.protocol.block.ChainName;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.rpc.Ss58;
 import kestrel.trie.State;
 import kestrel.trie.TrieCursor;
 import kestrel.wallet.AccountState;
@@ -101,7 +101,13 @@ public final class GenesisText {
 
   private void addStake(Key owner) {
     BigInteger stake = settings.stakerOf(owner).map(Staker::stake).orElse(BigInteger.ZERO);
-    add("", "  stakes %s of %s, with %s free (%s)", tokens(stake), owner, tokens(freeOf(owner)), Ss58.of(owner));
+    add(
+        "",
+        "  stakes %s of %s, with %s free (%s)",
+        tokens(stake),
+        owner,
+        tokens(freeOf(owner)),
+        Ss58.of(owner));
   }
 
   private void addElections() {
@@ -134,7 +140,8 @@ public final class GenesisText {
         span(settings.number(StorageItem.NOTICE), "blocks"));
     council
         .members()
-        .forEach(member -> add("", "%s, with %s free (%s)", member, tokens(freeOf(member)), Ss58.of(member)));
+        .forEach(member ->
+            add("", "%s, with %s free (%s)", member, tokens(freeOf(member)), Ss58.of(member)));
   }
 
   private void addMoney() {
