@@ -201,12 +201,6 @@ public final class StorageOverlay implements Storage {
         : cell.value;
   }
 
-  /** What the block has left at a key, at no charge, or else the given value. */
-  public byte @Nullable [] writtenOr(StorageKey key, byte @Nullable [] unwritten) {
-    Cell cell = cells.get(key);
-    return cell != null && cell.written ? cell.value : unwritten;
-  }
-
   public boolean isWritten(byte[] key) {
     Cell cell = cells.get(new StorageKey(key));
     return cell != null && cell.written;

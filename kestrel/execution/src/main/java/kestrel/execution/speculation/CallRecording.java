@@ -60,11 +60,6 @@ public record CallRecording(
     return new CallResult(false, fuel - spare.left, result.output());
   }
 
-  /** Whether an admit has admitted, or a dispatch succeeded, so that its writes stay (X3, X4). */
-  boolean isYes() {
-    return result.output().length > 0 && result.output()[0] == 0;
-  }
-
   int heapBytes() {
     int bytes = input.length + result.output().length;
     for (Access access : accesses) {

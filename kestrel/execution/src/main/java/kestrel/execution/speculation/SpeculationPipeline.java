@@ -11,7 +11,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import kestrel.protocol.Setback;
 import kestrel.protocol.block.Transaction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hands out transactions in order, while other threads try those still to come, so that the real
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpeculationPipeline implements Iterator<SpeculatedTransaction>, AutoCloseable {
   /** For fewer, waking a thread costs more than it saves. */
-  private static final int MIN_GROUP = 16;
+  private static final int MIN_GROUP = 4;
 
   /** A group's reads and signatures go together, but the real run must wait for a whole group. */
   static final int MAX_GROUP = 64;
@@ -38,11 +37,6 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   private final List<CompletableFuture<List<SpeculatedTransaction>>> groups = new ArrayList<>();
 
   private final AtomicInteger unclaimed = new AtomicInteger();
-
-  /** Each is done once its group has had its turn at the {@link #conflicts}. */
-  private final List<CompletableFuture<Boolean>> turns = new ArrayList<>();
-
-  private @Nullable Conflicts conflicts;
   private int handedOut;
 
   @SuppressWarnings("UnusedVariable") // Storing it is what keeps the reads.
@@ -68,7 +62,6 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     this.groupSize = groupSize;
     for (int i = Math.ceilDiv(transactions.size(), groupSize); i > 0; i--) {
       groups.add(new CompletableFuture<>());
-      turns.add(new CompletableFuture<>());
     }
   }
 
@@ -83,11 +76,6 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
         transactions,
         groupSizeFor(transactions),
         (from, until) -> again.apply(IntStream.range(from, until).mapToObj(this::trial).toList()));
-  }
-
-  /** Has each group also run again what earlier ones will spoil. Call before {@link #start}. */
-  void resolveWith(Conflicts ofBlock) {
-    conflicts = ofBlock;
   }
 
   boolean isAllBegun() {
@@ -159,26 +147,12 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     int from = group * groupSize;
     int until = Math.min(from + groupSize, transactions.size());
     try {
-      List<SpeculatedTransaction> tried = explorer.explore(from, until);
-      groups
-          .get(group)
-          .complete(
-              conflicts == null ? tried : conflicts.resolve(tried, task -> inTurn(group, task)));
+      groups.get(group).complete(explorer.explore(from, until));
     } catch (RuntimeException e) {
       // A trial may go where the block does not. If the fault is real, the real run meets it.
       Setback.SPECULATION.note(e);
     } finally {
-      turns.get(group).complete(true);
       groups.get(group).complete(List.of());
     }
-  }
-
-  /** Groups are claimed in order, so the one before is under way. */
-  private void inTurn(int group, Runnable task) {
-    if (group > 0) {
-      turns.get(group - 1).join();
-    }
-    task.run();
-    turns.get(group).complete(true);
   }
 }

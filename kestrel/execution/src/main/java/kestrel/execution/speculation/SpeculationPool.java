@@ -144,13 +144,12 @@ public final class SpeculationPool {
 
   /** There may be many more candidates than fit, and another's block may yet take them. */
   public SpeculationPipeline aheadOfBuilding(
-      Speculator scout, List<Transaction> batch, Candidates candidates, Conflicts conflicts) {
-    return ahead(scout, batch, conflicts, group -> exploreWanted(scout, group, candidates));
+      Speculator scout, List<Transaction> batch, Candidates candidates) {
+    return ahead(scout, batch, group -> exploreWanted(scout, group, candidates));
   }
 
   public SpeculationPipeline aheadOfImporting(Speculator scout, List<Transaction> transactions) {
-    Conflicts conflicts = new Conflicts(scout, transactions.size());
-    return ahead(scout, transactions, conflicts, group -> explore(scout, group));
+    return ahead(scout, transactions, group -> explore(scout, group));
   }
 
   /** The same for a block that may have waited, and behind which these others wait, in order. */
@@ -176,8 +175,7 @@ public final class SpeculationPool {
     // A few threads keep second trials ahead of the block's own, and more would take its core.
     int threads =
         begun.trials().isAllBegun() ? Math.max(2, cores / 4) : workers.getMaximumPoolSize();
-    Conflicts conflicts = new Conflicts(scout, block.body().size());
-    return started(scout, begun.trials().then(scout::exploreAgain), conflicts, threads);
+    return started(scout, begun.trials().then(scout::exploreAgain), threads);
   }
 
   /** Whether some cores are idle even while blocks wait. */
@@ -201,20 +199,14 @@ public final class SpeculationPool {
   private SpeculationPipeline ahead(
       Speculator scout,
       List<Transaction> transactions,
-      Conflicts conflicts,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
     return started(
-        scout,
-        new SpeculationPipeline(transactions, explore),
-        conflicts,
-        workers.getMaximumPoolSize());
+        scout, new SpeculationPipeline(transactions, explore), workers.getMaximumPoolSize());
   }
 
   /** The block's own thread takes a group too. */
-  private SpeculationPipeline started(
-      Speculator scout, SpeculationPipeline ahead, Conflicts conflicts, int threads) {
+  private SpeculationPipeline started(Speculator scout, SpeculationPipeline ahead, int threads) {
     if (cores > 1) {
-      ahead.resolveWith(conflicts);
       int groups = ahead.groupsIn(scout.context().params().maxTransactions());
       ahead.start(workers, Math.min(threads, groups - 1), groups);
     }

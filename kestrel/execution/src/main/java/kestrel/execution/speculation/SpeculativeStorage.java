@@ -26,7 +26,6 @@ final class SpeculativeStorage implements Storage {
   private final @Nullable StorageOverlay soFar;
   private final List<ReadCache.Unfinished> unfinished;
   private final List<Access> accesses = new ArrayList<>();
-  private List<Conflicts.Expected> expected = List.of();
   private int callStart;
   private boolean guessed;
 
@@ -44,13 +43,6 @@ final class SpeculativeStorage implements Storage {
     this.unfinished = unfinished;
   }
 
-  /** For a trial that is to find these values, where it would find others. */
-  static SpeculativeStorage expecting(ReadCache state, List<Conflicts.Expected> expected) {
-    SpeculativeStorage storage = new SpeculativeStorage(state, null, new ArrayList<>());
-    storage.expected = expected;
-    return storage;
-  }
-
   /** Whether any of its answers was only a guess. */
   boolean hasGuessed() {
     return guessed;
@@ -62,9 +54,6 @@ final class SpeculativeStorage implements Storage {
 
   /** Leaves what is now at the keys that admit wrote for the sender's next trial. */
   void passOn() {
-    if (!expected.isEmpty()) {
-      return;
-    }
     for (Access access : accesses.subList(0, admitted)) {
       if (access.kind() == Kind.WRITE
           && lastAccess(access.key()) instanceof Access last
@@ -91,16 +80,8 @@ final class SpeculativeStorage implements Storage {
     if (known == null) {
       return note(Kind.GET, key, guess(key), null);
     }
-    return note(Kind.GET, key, likelyValueOf(known), known);
-  }
-
-  private byte @Nullable [] likelyValueOf(KnownKey known) {
-    for (Conflicts.Expected each : expected) {
-      if (Arrays.equals(each.key(), known.key().bytes())) {
-        return each.value();
-      }
-    }
-    return admitted == STILL_ADMITTING ? state.likelyValueOf(known) : known.value();
+    byte[] likely = admitted == STILL_ADMITTING ? state.likelyValueOf(known) : known.value();
+    return note(Kind.GET, key, likely, known);
   }
 
   /**
