@@ -23,11 +23,15 @@ final class Forecast {
   private final Hash root;
   private final int maxTrials;
   private final AtomicLong bytesLeft;
-  private final Map<StorageKey, KnownKey> keys = new ConcurrentHashMap<>();
-  private final Map<StorageKey, byte[]> afterLastTrial = new ConcurrentHashMap<>();
-  private final Map<Hash, SpeculatedTransaction> trials = new ConcurrentHashMap<>();
+  private final Map<StorageKey, KnownKey> keys;
+  private final Map<StorageKey, byte[]> afterLastTrial;
+  private final Map<Hash, SpeculatedTransaction> trials;
 
-  Forecast(BlockContext context, long maxBytes) {
+  /** Its tables begin as large as the last one's grew. */
+  Forecast(BlockContext context, long maxBytes, @Nullable Forecast last) {
+    keys = new ConcurrentHashMap<>(last == null ? 0 : last.keys.size());
+    afterLastTrial = new ConcurrentHashMap<>(last == null ? 0 : last.afterLastTrial.size());
+    trials = new ConcurrentHashMap<>(last == null ? 0 : last.trials.size());
     parent = context.parent();
     root = context.state().root();
     maxTrials = BLOCKS_WORTH * context.params().maxTransactions();

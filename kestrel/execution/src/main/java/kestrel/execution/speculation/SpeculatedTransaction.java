@@ -16,6 +16,10 @@ public record SpeculatedTransaction(
     return transactions.stream().map(SpeculatedTransaction::untried).iterator();
   }
 
+  boolean isComplete() {
+    return admit != null && dispatch != null;
+  }
+
   int heapBytes() {
     return transaction.encodedLength()
         + (admit == null ? 0 : admit.heapBytes())

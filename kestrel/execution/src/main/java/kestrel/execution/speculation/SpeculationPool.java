@@ -42,6 +42,14 @@ public final class SpeculationPool {
   /** Looking ahead walks each key twice, and fewer cores are nearly full without it. */
   private static final int MANY_CORES = 6;
 
+  /** Waking one costs more than a few trials, and may take the core of the block's own thread. */
+  private static final int UNTRIED_PER_WORKER = 16;
+
+  /** Where all have been tried, workers only bring the trials from memory into the shared cache. */
+  private static final int FETCHED_PER_WORKER = 256;
+
+  private static final int MAX_FETCHING = 2;
+
   private static final int MAX_WORKERS = 32;
   private static final int QUEUED_TASKS = 1024;
 
@@ -110,13 +118,13 @@ public final class SpeculationPool {
   /** The pool has been asked about this block. It is asked about old ones too. */
   public void noteHead(BlockContext context) {
     latest.updateAndGet(held ->
-        held == null || held.isBehind(context) ? new Forecast(context, forecastBytes) : held);
+        held == null || held.isBehind(context) ? new Forecast(context, forecastBytes, held) : held);
   }
 
   /** The pool's head is this block, even if that is a step back. */
   public void moveHead(BlockContext context) {
     latest.updateAndGet(
-        held -> held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes));
+        held -> held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes, held));
   }
 
   /** Nothing is pooled, as in catching up, so a forecast would only give the collector work. */
@@ -188,8 +196,8 @@ public final class SpeculationPool {
       Speculator scout, List<Transaction> group, Candidates candidates) {
     List<Transaction> wanted =
         group.stream().filter(each -> !candidates.isPassedOver(each)).toList();
-    if (wanted.isEmpty()) {
-      return List.of();
+    if (wanted.size() == group.size() || wanted.isEmpty()) {
+      return explore(scout, wanted);
     }
     Map<Hash, SpeculatedTransaction> tried = new HashMap<>();
     explore(scout, wanted).forEach(each -> tried.put(each.transaction().hash(), each));
@@ -200,8 +208,21 @@ public final class SpeculationPool {
       Speculator scout,
       List<Transaction> transactions,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
-    return started(
-        scout, new SpeculationPipeline(transactions, explore), workers.getMaximumPoolSize());
+    return started(scout, new SpeculationPipeline(transactions, explore), workersFor(scout, transactions));
+  }
+
+  /** It goes by a sample, since looking them all up is what the workers are for. */
+  private int workersFor(Speculator scout, List<Transaction> transactions) {
+    Forecast forecast = forecastFor(scout.context());
+    int wanted = Math.min(transactions.size() / FETCHED_PER_WORKER, MAX_FETCHING);
+    for (int i = 0; i < transactions.size(); i += UNTRIED_PER_WORKER) {
+      if (forecast == null
+          || !(forecast.trialOf(transactions.get(i).hash()) instanceof SpeculatedTransaction trial)
+          || !trial.isComplete()) {
+        wanted++;
+      }
+    }
+    return Math.min(wanted, workers.getMaximumPoolSize());
   }
 
   /** The block's own thread takes a group too. */
@@ -231,9 +252,12 @@ public final class SpeculationPool {
     if (forecast == null) {
       return scout.explore(recall(group, _ -> null));
     }
-    List<SpeculatedTransaction> trials = scout.explore(recall(group, forecast::trialOf));
-    if (forecast.hasRoom()) {
-      trials.forEach(forecast::keep);
+    List<SpeculatedTransaction> earlier = recall(group, forecast::trialOf);
+    List<SpeculatedTransaction> trials = scout.explore(earlier);
+    for (int i = 0; i < trials.size(); i++) {
+      if (!earlier.get(i).isComplete() && forecast.hasRoom()) {
+        forecast.keep(trials.get(i));
+      }
     }
     return trials;
   }

@@ -196,8 +196,9 @@ public final class BlockService {
     long startedMillis = clock.timerMillis();
     switch (importer.importQuickly(block, waiting)) {
       case ImportResult.Executed(Verdict.Valid valid, _) -> {
-        announce("Imported", block, clock.timerMillis() - startedMillis);
+        times.note(header.hash(), Moment.IMPORTED, clock.wallMillis());
         accept(header, valid.transactionsFuel());
+        announce("Imported", block, clock.timerMillis() - startedMillis);
       }
       case ImportResult.Executed(Verdict.Rejected suspicion, Key author) -> {
         events.accept(new Event.Suspected(header.hash(), suspicion.explanation()));
@@ -232,8 +233,9 @@ public final class BlockService {
     times.note(sealed.hash(), Moment.BUILD_STARTED, own.startedMillis());
     times.note(sealed.hash(), Moment.BUILT, own.builtMillis());
     try {
-      announce(
-          "Authored", importer.adopt(own.draft(), sealed), own.builtMillis() - own.startedMillis());
+      Block block = importer.adopt(own.draft(), sealed);
+      times.note(sealed.hash(), Moment.IMPORTED, clock.wallMillis());
+      announce("Authored", block, own.builtMillis() - own.startedMillis());
       return own.draft().verdict();
     } catch (StateGone gone) {
       Setback.STATE_GONE.note(gone);
@@ -243,7 +245,6 @@ public final class BlockService {
 
   private void announce(String verb, Block block, long tookMillis) {
     Header header = block.header();
-    times.note(header.hash(), Moment.IMPORTED, clock.wallMillis());
     BlockLog.about(header, log)
         .addKeyValue("transactions", block.body().size())
         .addKeyValue("millis", tookMillis)
