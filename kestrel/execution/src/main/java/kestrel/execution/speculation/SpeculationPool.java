@@ -123,8 +123,8 @@ public final class SpeculationPool {
 
   /** The pool's head is this block, even if that is a step back. */
   public void moveHead(BlockContext context) {
-    latest.updateAndGet(
-        held -> held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes, held));
+    latest.updateAndGet(held ->
+        held != null && held.isFor(context) ? held : new Forecast(context, forecastBytes, held));
   }
 
   /** Nothing is pooled, as in catching up, so a forecast would only give the collector work. */
@@ -208,7 +208,8 @@ public final class SpeculationPool {
       Speculator scout,
       List<Transaction> transactions,
       Function<List<Transaction>, List<SpeculatedTransaction>> explore) {
-    return started(scout, new SpeculationPipeline(transactions, explore), workersFor(scout, transactions));
+    return started(
+        scout, new SpeculationPipeline(transactions, explore), workersFor(scout, transactions));
   }
 
   /** It goes by a sample, since looking them all up is what the workers are for. */
