@@ -43,7 +43,6 @@ public final class AcceptedTransactions {
   private final Listener listener;
   private final Acceptance acceptance;
   private final BusyCheck busyCheck;
-  private final PreparedAnswers prepared = new PreparedAnswers();
 
   /** It becomes the follower of a pool that has taken nothing yet. */
   public AcceptedTransactions(
@@ -69,34 +68,9 @@ public final class AcceptedTransactions {
     return reported(busyCheck.screen(all, address, passed -> take(passed, address, true)));
   }
 
-  /** Makes it cheaper to {@link #accept} these next. It changes no result. */
-  public void expect(List<Transaction> all, String address) {
-    List<Transaction> wanted =
-        pool.locked(() ->
-            all.stream()
-                .filter(busyCheck::isNew)
-                .limit(Math.max(0, waitLimit.room(address)))
-                .toList());
-    if (wanted.size() > 1) {
-      prepared.prepare(pool, wanted);
-    }
-  }
-
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
-    Submission submission = new Submission(transaction, watcher);
-    if (prepared.take(transaction) instanceof PreparedAnswers.Prepared(Header at, var answer)) {
-      var request = acceptance.new Request(submission, address, CopyName.SELF, true);
-      SubmitResult result =
-          pool.<@Nullable SubmitResult>locked(() ->
-              at.equals(pool.head()) && waitLimit.room(address) > 0 && busyCheck.isNew(transaction)
-                  ? request.take(answer)
-                  : null);
-      if (result != null) {
-        return pool.reported(result);
-      }
-    }
-    return acceptAll(List.of(submission), address).getFirst();
+    return acceptAll(List.of(new Submission(transaction, watcher)), address).getFirst();
   }
 
   /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */

@@ -85,7 +85,7 @@ final class BusyCheck {
     return refusals.stream().map(refusal -> refusal == null ? taken.next() : refusal).toList();
   }
 
-  boolean isNew(Transaction transaction) {
+  private boolean isNew(Transaction transaction) {
     KnownTransaction known = pool.known().get(transaction.hash());
     return transaction.encodedLength() <= Transaction.MAX_BYTES
         && !known.isPooledOrInBlock()

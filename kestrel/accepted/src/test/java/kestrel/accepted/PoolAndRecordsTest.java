@@ -22,17 +22,6 @@ class PoolAndRecordsTest extends RecordsFixture {
   }
 
   @Test
-  void whatWasExpectedIsAskedAboutAgainOnlyAtAnotherHead() {
-    accepted.expect(List.of(sentBy(1, 0, 0), sentBy(2, 0, 0)), "client");
-    chain.broke.addAll(List.of(1, 2));
-    assertThat(accepted.accept(sentBy(1, 0, 0), "client", null))
-        .isEqualTo(new SubmitResult.Added());
-    extend();
-    assertThat(accepted.accept(sentBy(2, 0, 0), "client", null))
-        .isEqualTo(new SubmitResult.Refused("fee"));
-  }
-
-  @Test
   void aGroupIsAnsweredAsItsMembersWouldBeInTurn() {
     chain.broke.add(2);
     List<Transaction> group =

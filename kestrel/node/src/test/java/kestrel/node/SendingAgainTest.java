@@ -165,6 +165,31 @@ class SendingAgainTest {
     return node.rpc().call("tessera_nonceFate", Hex.encode(SENDER), nonce);
   }
 
+  @Test
+  void callsThatAreTakenTogetherAreAnsweredAsEachWouldBeAlone() {
+    String first = Hex.encode(PAYMENT.encode());
+    String second = Hex.encode(Transaction.ofContent(NonceProgram.content(SENDER, 1, 0)).encode());
+    JsonNode answers =
+        node.rpc()
+            .sendBatch(
+                List.of(
+                    List.of("author_submitAndWatchExtrinsic", first),
+                    List.of("author_submitExtrinsic", first),
+                    List.of("system_accountNextIndex", Hex.encode(SENDER)),
+                    List.of("author_submitExtrinsic", "0xz"),
+                    List.of("author_submitAndWatchExtrinsic", second)));
+    assertThat(answers.at("/1/error/code").intValue()).isEqualTo(1013);
+    assertThat(answers.at("/2/result").intValue()).isEqualTo(1);
+    assertThat(answers.at("/3/error/code").intValue()).isEqualTo(-32602);
+
+    network.runSlots(3);
+    for (int watch : List.of(0, 4)) {
+      assertThat(node.rpc().told(answers.get(watch).get("result")))
+          .map(update -> update.toString().replaceAll("0x\\w+|\\W", ""))
+          .containsExactly("ready", "inBlock", "finalized");
+    }
+  }
+
   private boolean isFinalized() {
     return node.rpc()
         .send("tessera_findTransaction", PAYMENT.hash().toString())

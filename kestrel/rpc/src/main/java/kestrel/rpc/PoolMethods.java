@@ -11,10 +11,11 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import kestrel.accepted.AcceptedTransactions;
 import kestrel.accepted.NextNonce;
+import kestrel.accepted.Submission;
 import kestrel.accepted.TransactionStatus;
 import kestrel.chain.BlockImporter;
+import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
-import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Header;
@@ -44,7 +45,7 @@ record PoolMethods(
    * @param slot the one in which it came
    * @param told those that get 1013 (R2.2)
    */
-  private record Submission(
+  private record Attempt(
       Arguments arguments, Transaction transaction, Watcher watcher, long slot, Set<Hash> told) {}
 
   private static final int UNITS_BEHIND = 8;
@@ -62,8 +63,8 @@ record PoolMethods(
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         this::submitAndWatch);
-    methods.addPreview(
-        this::expect,
+    methods.addGroup(
+        this::takeTogether,
         "author_submitExtrinsic",
         "author_submitAndWatchExtrinsic",
         ReceiptWaits.METHOD);
@@ -72,129 +73,151 @@ record PoolMethods(
         arguments -> nextNonce(arguments.parsed(0, Ss58::account), arguments.address()));
   }
 
-  private void expect(List<Arguments> calls) {
-    if (view.standing().caughtUp() || early.areTakenIn(presentSlot.getAsLong())) {
-      accepted.expect(
-          calls.stream().map(PoolMethods::transactionIn).toList(), calls.getFirst().address());
+  /** A node that is in any unusual state leaves each call to find that out for itself. */
+  private void takeTogether(List<Arguments> calls) {
+    ChainHead now = view.standing();
+    Copies.Standing standing = copies.standing();
+    if (!now.caughtUp()
+        || now.diverged()
+        || standing == Copies.Standing.ALONE
+        || copies.isRecalling()
+        || !copies.whenRestored().isDone()) {
+      return;
+    }
+    List<Offer> offers = calls.stream().map(Offer::in).toList();
+    accepted.pool().reach(now.finalized());
+    List<SubmitResult> results =
+        accepted.acceptAll(
+            offers.stream()
+                .map(each -> new Submission(each.transaction(), each.watcher()))
+                .toList(),
+            calls.getFirst().address());
+    for (int i = 0; i < calls.size(); i++) {
+      Offer offer = offers.get(i);
+      Offer.Judged judged = new Offer.Judged(results.get(i), now.finalized(), standing);
+      calls.get(i).prepare(new Offer(offer.transaction(), offer.watcher(), judged));
     }
   }
 
   private String submit(Arguments arguments) {
-    Transaction transaction = transactionIn(arguments);
-    Watcher watcher = new Watcher(null, afterWinner);
-    submit(arguments, transaction, watcher)
-        .thenRun(() -> accepted.unwatch(transaction.hash(), watcher));
-    return transaction.hash().toString();
+    Offer offer = Offer.in(arguments);
+    Hash hash = offer.transaction().hash();
+    offer.watcher().tellTo(_ -> {});
+    CompletableFuture<?> outcome = submit(arguments, offer);
+    // A record's first watcher can stay until that closes, which saves a turn at the pool's lock.
+    if (offer.judged() == null || !(offer.judged().result() instanceof SubmitResult.Added)) {
+      outcome.thenRun(() -> accepted.unwatch(hash, offer.watcher()));
+    }
+    return hash.toString();
   }
 
   private Runnable submitAndWatch(Arguments arguments, Subscription subscription) {
-    Transaction transaction = transactionIn(arguments);
-    Watcher watcher = new Watcher(subscription, afterWinner);
-    submit(arguments, transaction, watcher);
+    Offer offer = Offer.in(arguments);
+    WatchFeed feed = new WatchFeed(subscription, afterWinner);
+    offer.watcher().tellTo(feed);
+    submit(arguments, offer);
     return () -> {
-      watcher.stop();
-      accepted.unwatch(transaction.hash(), watcher);
+      feed.stop();
+      accepted.unwatch(offer.transaction().hash(), offer.watcher());
     };
   }
 
-  static Transaction transactionIn(Arguments arguments) {
-    return arguments.parsed(0, hex -> Transaction.decode(Hex.decode(hex)));
-  }
-
   /** Returns what completes when the client can be answered (R5.3). */
-  private CompletableFuture<?> submit(
-      Arguments arguments, Transaction transaction, Watcher watcher) {
+  private CompletableFuture<?> submit(Arguments arguments, Offer offer) {
     CompletableFuture<Optional<RpcError>> outcome =
-        submit(arguments, transaction, watcher, arguments.acceptedOnConnection());
+        submit(arguments, offer, arguments.acceptedOnConnection());
     arguments.holdReply(outcome);
     return outcome;
   }
 
   /** Throws an error that is known at once, and gives any later one. The reply is not held. */
-  CompletableFuture<Optional<RpcError>> submit(
-      Arguments arguments, Transaction transaction, Watcher watcher, Set<Hash> told) {
-    return attempt(new Submission(arguments, transaction, watcher, presentSlot.getAsLong(), told));
+  CompletableFuture<Optional<RpcError>> submit(Arguments arguments, Offer offer, Set<Hash> told) {
+    Attempt attempt =
+        new Attempt(arguments, offer.transaction(), offer.watcher(), presentSlot.getAsLong(), told);
+    return offer.judged() == null ? attempt(attempt) : conclude(attempt, offer.judged());
   }
 
-  private CompletableFuture<Optional<RpcError>> attempt(Submission submission) {
+  private CompletableFuture<Optional<RpcError>> attempt(Attempt attempt) {
     Copies.Standing standing = copies.standing();
-    if (standing == Copies.Standing.HAS_CANDIDATE && keepEarly(submission)) {
-      if (submission.told.contains(submission.transaction.hash())) {
+    if (standing == Copies.Standing.HAS_CANDIDATE && keepEarly(attempt)) {
+      if (attempt.told.contains(attempt.transaction.hash())) {
         // 1013 would call it accepted, on the word of an old block (R5.6).
-        accepted.unwatch(submission.transaction.hash(), submission.watcher);
+        accepted.unwatch(attempt.transaction.hash(), attempt.watcher);
         throw Errors.unconfirmed();
       }
       return answer(
-          submission,
+          attempt,
           () ->
               early.hold(
-                  submission.transaction,
+                  attempt.transaction,
                   caughtUp ->
-                      copied(submission, CompletableFuture.allOf(journal.whenSafe(), caughtUp))));
+                      copied(attempt, CompletableFuture.allOf(journal.whenSafe(), caughtUp))));
     }
     if (view.standing().diverged()) {
       throw Errors.diverged();
     }
     CompletableFuture<?> restored = whenRestored();
     if (!restored.isDone()) {
-      int bytes = submission.transaction.encodedLength();
-      return held.after(
-              restored, submission.arguments.address(), bytes, () -> attemptAgain(submission))
+      int bytes = attempt.transaction.encodedLength();
+      return held.after(restored, attempt.arguments.address(), bytes, () -> attemptAgain(attempt))
           .thenCompose(outcome -> outcome);
     }
-    return keep(submission, standing)
-        .map(reason -> attemptAtFinality(submission, reason))
-        .orElseGet(() -> answer(submission, () -> confirmed(submission, standing)));
+    return conclude(attempt, take(attempt, standing));
   }
 
-  private boolean keepEarly(Submission submission) {
-    return early.areTakenIn(submission.slot)
+  private CompletableFuture<Optional<RpcError>> conclude(Attempt attempt, Offer.Judged judged) {
+    return objection(attempt, judged)
+        .map(reason -> attemptAtFinality(attempt, reason))
+        .orElseGet(() -> answer(attempt, () -> confirmed(attempt, judged.standing())));
+  }
+
+  private boolean keepEarly(Attempt attempt) {
+    return early.areTakenIn(attempt.slot)
         && !copies.isRecalling()
         && copies.whenRestored().isDone()
         && accepted
-            .accept(submission.transaction, submission.arguments.address(), submission.watcher)
+            .accept(attempt.transaction, attempt.arguments.address(), attempt.watcher)
             .isTaken();
   }
 
-  private CompletableFuture<Boolean> confirmed(Submission submission, Copies.Standing standing) {
+  private CompletableFuture<Boolean> confirmed(Attempt attempt, Copies.Standing standing) {
     return standing == Copies.Standing.SUFFICIENT
         ? journal.whenSafe().thenApply(_ -> true)
-        : copied(submission, journal.whenSafe());
+        : copied(attempt, journal.whenSafe());
   }
 
-  private CompletableFuture<Boolean> copied(Submission submission, CompletableFuture<?> ready) {
+  private CompletableFuture<Boolean> copied(Attempt attempt, CompletableFuture<?> ready) {
     return copies.confirm(
-        submission.transaction, submission.arguments.address(), ready, submission.watcher.settled);
+        attempt.transaction, attempt.arguments.address(), ready, attempt.watcher.settled);
   }
 
-  private CompletableFuture<Optional<RpcError>> attemptAtFinality(
-      Submission submission, String reason) {
+  private CompletableFuture<Optional<RpcError>> attemptAtFinality(Attempt attempt, String reason) {
     return waits
         .await(
-            submission.slot,
+            attempt.slot,
             LASTING_REASONS.contains(reason),
-            submission.arguments.address(),
-            submission.transaction.encodedLength())
+            attempt.arguments.address(),
+            attempt.transaction.encodedLength())
         .thenCompose(isReached ->
             isReached
-                ? attemptAgain(submission)
+                ? attemptAgain(attempt)
                 : completedFuture(Optional.of(Errors.behind(reason))));
   }
 
-  private CompletableFuture<Optional<RpcError>> attemptAgain(Submission submission) {
+  private CompletableFuture<Optional<RpcError>> attemptAgain(Attempt attempt) {
     try {
-      return attempt(submission);
+      return attempt(attempt);
     } catch (RpcError error) {
       return completedFuture(Optional.of(error));
     }
   }
 
   private CompletableFuture<Optional<RpcError>> answer(
-      Submission submission, Supplier<CompletableFuture<Boolean>> isAccepted) {
-    Transaction transaction = submission.transaction;
-    Set<Hash> told = submission.told;
+      Attempt attempt, Supplier<CompletableFuture<Boolean>> isAccepted) {
+    Transaction transaction = attempt.transaction;
+    Set<Hash> told = attempt.told;
     if (!told.add(transaction.hash())) {
-      accepted.unwatch(transaction.hash(), submission.watcher);
+      accepted.unwatch(transaction.hash(), attempt.watcher);
       throw Errors.acceptedAlready();
     }
     journal.save();
@@ -209,31 +232,35 @@ record PoolMethods(
         });
   }
 
-  /**
-   * Throws each error but the one of rule 1 in R3.1, which a later F may lift: of that it gives the
-   * reason.
-   */
-  private Optional<String> keep(Submission submission, Copies.Standing standing) {
-    Transaction transaction = submission.transaction;
-    String address = submission.arguments.address();
-    Watcher watcher = submission.watcher;
+  private Offer.Judged take(Attempt attempt, Copies.Standing standing) {
+    Transaction transaction = attempt.transaction;
+    String address = attempt.arguments.address();
     Header finalized = view.caughtUp().finalized();
     accepted.pool().reach(finalized);
     SubmitResult result =
         standing == Copies.Standing.ALONE
-            ? accepted.acceptIfKnown(transaction, address, watcher)
-            : accepted.accept(transaction, address, watcher);
-    switch (result) {
+            ? accepted.acceptIfKnown(transaction, address, attempt.watcher)
+            : accepted.accept(transaction, address, attempt.watcher);
+    return new Offer.Judged(result, finalized, standing);
+  }
+
+  /**
+   * Throws each error but the one of rule 1 in R3.1, which a later F may lift: of that it gives the
+   * reason.
+   */
+  private Optional<String> objection(Attempt attempt, Offer.Judged judged) {
+    Header finalized = judged.finalized();
+    switch (judged.result()) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
       case SubmitResult.Refused(String reason) -> {
         // R2: the pool remembers only the last blocks, and none from before a restart.
-        TransactionSearch search = view.store().findTransaction(transaction.hash());
-        if (!reportIfFinalized(search, finalized, watcher)) {
+        TransactionSearch search = view.store().findTransaction(attempt.transaction.hash());
+        if (!reportIfFinalized(search, finalized, attempt.watcher)) {
           // A block that the search has yet to reach may hold it.
-          if (search.last() < finalized.number() || isBehind(submission, reason, finalized)) {
+          if (search.last() < finalized.number() || isBehind(attempt, reason, finalized)) {
             throw Errors.behind(reason);
           }
-          if (finalized.slot() >= submission.slot || reason.equals(STALE)) {
+          if (finalized.slot() >= attempt.slot || reason.equals(STALE)) {
             throw Errors.refused(reason);
           }
           return Optional.of(reason);
@@ -258,15 +285,15 @@ record PoolMethods(
   }
 
   /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */
-  private boolean isBehind(Submission submission, String reason, Header finalized) {
+  private boolean isBehind(Attempt attempt, String reason, Header finalized) {
     if (accepted.pool().head().slot()
-        <= submission.slot - view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
+        <= attempt.slot - view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
       return true;
     }
     if (reason.equals(STALE)) {
       // An unfinalized block may hold this very transaction, where no search would find it.
       Validity atFinalized =
-          view.at(finalized.hash(), at -> importer.validate(at, submission.transaction));
+          view.at(finalized.hash(), at -> importer.validate(at, attempt.transaction));
       return !atFinalized.equals(new Validity.Refused(STALE));
     }
     return false;

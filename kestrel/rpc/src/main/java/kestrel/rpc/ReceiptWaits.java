@@ -65,12 +65,14 @@ final class ReceiptWaits {
   }
 
   private Object submit(Arguments arguments) {
-    Transaction transaction = PoolMethods.transactionIn(arguments);
-    Wait wait = new Wait(transaction);
+    Offer offer = Offer.in(arguments);
+    Transaction transaction = offer.transaction();
+    Wait wait = new Wait(transaction, offer.watcher());
+    offer.watcher().tellTo(wait::hear);
     CompletableFuture<Optional<RpcError>> taken;
     try {
       // A repeat on one connection is as good as on any other, so none gets 1013.
-      taken = submissions.submit(arguments, transaction, wait.watcher, new HashSet<>());
+      taken = submissions.submit(arguments, offer, new HashSet<>());
     } catch (RpcError error) {
       if (error.code() == Errors.REFUSED && ifDecided(transaction) instanceof Receipt receipt) {
         return receipt;
@@ -142,7 +144,7 @@ final class ReceiptWaits {
 
   private final class Wait {
     final CompletableFuture<Encoded> answer = new CompletableFuture<>();
-    final Watcher watcher = new Watcher(this::hear);
+    final Watcher watcher;
     volatile @Nullable TransactionStatus status;
     long lastSlot;
 
@@ -150,7 +152,8 @@ final class ReceiptWaits {
     private volatile boolean hasBegun;
     private volatile @Nullable Prepared prepared;
 
-    Wait(Transaction transaction) {
+    Wait(Transaction transaction, Watcher watcher) {
+      this.watcher = watcher;
       this.transaction = transaction;
     }
 

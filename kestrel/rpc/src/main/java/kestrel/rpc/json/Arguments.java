@@ -18,6 +18,7 @@ public final class Arguments {
   private final String address;
   private final Set<Hash> accepted;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
+  private @Nullable Object prepared;
   private boolean waitsBriefly;
   private @Nullable CompletableFuture<?> news;
 
@@ -30,6 +31,15 @@ public final class Arguments {
   /** Of the client, whose share pays for whatever the call leaves behind (R4). */
   public String address() {
     return address;
+  }
+
+  /** What its {@link Methods.Group} has left for the call, if it was in one. */
+  public @Nullable Object prepared() {
+    return prepared;
+  }
+
+  public void prepare(Object result) {
+    prepared = result;
   }
 
   /** The last transactions that this WebSocket, or this HTTP request, had accepted (R2.2). */

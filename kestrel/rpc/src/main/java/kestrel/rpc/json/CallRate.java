@@ -24,12 +24,7 @@ public final class CallRate {
   }
 
   boolean allows(String address) {
-    return perSecond == 0 || take(address, 1);
-  }
-
-  /** Previews have a bucket of their own, so refused calls cost no more than allowed ones may. */
-  boolean allowsPreview(String address, int calls) {
-    return perSecond == 0 || take("previews of " + address, calls);
+    return perSecond == 0 || take(address);
   }
 
   RpcError refusal() {
@@ -40,11 +35,11 @@ public final class CallRate {
         "an address may make " + perSecond + " calls a second; this one was not carried out");
   }
 
-  private synchronized boolean take(String address, int calls) {
+  private synchronized boolean take(String address) {
     long now = millis.getAsLong();
     return buckets
         .computeIfAbsent(
             address, _ -> new TokenBucket(perSecond, (long) BURST_SECONDS * perSecond, now))
-        .take(calls, now);
+        .take(1, now);
   }
 }

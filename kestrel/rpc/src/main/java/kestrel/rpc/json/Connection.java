@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -45,6 +46,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import kestrel.protocol.FairWorkers;
 import kestrel.protocol.Setback;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +60,13 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   /** A request that takes longer to arrive no longer keeps its connection's place. */
   private static final long ARRIVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A reply in its frame or response, on its way to the I/O thread. */
-  private record Letter(Outgoing reply, Object wrapped, boolean isAnswer, boolean isLast) {}
+  /**
+   * A reply on its way to the I/O thread.
+   *
+   * @param response null on a WebSocket
+   */
+  private record Letter(
+      Outgoing reply, @Nullable FullHttpResponse response, boolean isAnswer, boolean isLast) {}
 
   /** Whose requests the connection carries, which behind a proxy can change with each. */
   private record Caller(
@@ -73,6 +80,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private final RequestQueue requests;
   private final Intake intake;
   private final Outflow outflow;
+  private final FrameBundle bundle;
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong letterBytes = new AtomicLong();
   private final AtomicBoolean isWoken = new AtomicBoolean();
@@ -112,6 +120,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
         new RequestQueue(channel, () -> caller.name, resources, this::isCongested, this::wake);
     this.intake = new Intake(work -> readTurns.accept(caller.name, work));
     this.outflow = new Outflow(writeTurns, this::settle);
+    this.bundle = new FrameBundle(channel, unwrittenAnswers);
   }
 
   private Caller callerAt(InetAddress address) {
@@ -222,10 +231,14 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
     requestsRead++;
     activeAtNanos = System.nanoTime();
     if (message instanceof WebSocketFrame frame) {
-      dispatch(
-          caller.overWebSocket,
-          ByteBufUtil.getBytes(frame.content()),
-          answer -> sendFrame(answer, true));
+      byte[] text = ByteBufUtil.getBytes(frame.content());
+      if (frame instanceof TextWebSocketFrame && !RequestText.isUtf8(text)) {
+        context
+            .writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.INVALID_PAYLOAD_DATA))
+            .addListener(ChannelFutureListener.CLOSE);
+      } else {
+        dispatch(caller.overWebSocket, text, answer -> sendFrame(answer, true));
+      }
     } else if (message instanceof FullHttpRequest request) {
       boolean wellFormed = request.decoderResult().isSuccess();
       boolean keepAlive = wellFormed && HttpUtil.isKeepAlive(request);
@@ -313,7 +326,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   private void sendFrame(Outgoing message, boolean isAnswer) {
     if (message.length() > 0) {
-      post(new Letter(message, new TextWebSocketFrame(message.wrap()), isAnswer, false));
+      post(new Letter(message, null, isAnswer, false));
     }
   }
 
@@ -356,15 +369,25 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   private void deliver() {
     isWoken.set(false);
     for (Letter letter; (letter = letters.poll()) != null; ) {
-      write(letter);
+      if (letter.response == null && letter.reply.length() <= FrameBundle.MAX_MESSAGE_BYTES) {
+        bundle.add(letter.reply.toBytes(), letter.isAnswer);
+      } else {
+        bundle.write();
+        write(letter);
+      }
       letterBytes.addAndGet(-letter.reply.length());
     }
+    bundle.write();
     channel.flush();
     settle();
   }
 
   private void write(Letter letter) {
-    ChannelFuture written = channel.write(letter.wrapped);
+    ChannelFuture written =
+        channel.write(
+            letter.response == null
+                ? new TextWebSocketFrame(letter.reply.wrap())
+                : letter.response);
     if (letter.isLast) {
       written.addListener(ChannelFutureListener.CLOSE);
     }
@@ -384,7 +407,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
 
   /** A proxy's connection is its own again, so that no client's limit closes it under another. */
   private void answered(Letter answer) {
-    if (answer.wrapped instanceof FullHttpResponse && !passTo(List.of())) {
+    if (answer.response != null && !passTo(List.of())) {
       channel.close();
     }
     unwrittenAnswers.decrementAndGet();

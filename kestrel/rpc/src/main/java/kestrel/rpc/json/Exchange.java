@@ -1,6 +1,12 @@
 package kestrel.rpc.json;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import kestrel.crypto.Hash;
@@ -19,7 +25,7 @@ final class Exchange {
 
   static final int MAX_VALUES = 131_072;
 
-  /** So many small calls are previewed together. Nobody else is served meanwhile. */
+  /** So many small calls are prepared together. Nobody else is served meanwhile. */
   static final int MAX_GROUP = 64;
 
   private static final int SMALL_BYTES = 2048;
@@ -43,6 +49,9 @@ final class Exchange {
   private Response reply = new Response(false);
   private @Nullable JsonNode parsed;
 
+  /** The next calls, if they were admitted ahead with their group. */
+  private final Queue<AdmittedCall> admitted = new ArrayDeque<>(1);
+
   // These are of the call that is being answered.
   boolean isEarly;
   private @Nullable Subscription started;
@@ -61,13 +70,42 @@ final class Exchange {
     this.message = message;
   }
 
-  /** Its one call, if that is small and its method has a preview. */
-  @Nullable JsonNode callToPreview() {
+  /** Null unless the message is one small call, of a method with a group. */
+  Methods.@Nullable Group group() {
     try {
-      return message.length <= SMALL_BYTES && session.previewOf(parse()) != null ? parsed : null;
+      return message.length <= SMALL_BYTES ? session.groupOf(parse()) : null;
     } catch (JacksonException notJson) {
       return null;
     }
+  }
+
+  /** For messages of one WebSocket that have the same {@link #group}. */
+  static void prepare(List<Exchange> all) {
+    Exchange first = all.getFirst();
+    first.session.prepare(
+        requireNonNull(first.group()),
+        all.stream().map(each -> each.admitAhead(each.parse())).toList());
+  }
+
+  private AdmittedCall admitAhead(JsonNode request) {
+    AdmittedCall call = session.admit(request, this);
+    admitted.add(call);
+    isRepeat = false;
+    return call;
+  }
+
+  /** A call that has paused is admitted afresh, while the rest of its group still waits. */
+  private void answer(JsonNode request) {
+    boolean isAdmitted =
+        admitted.peek() instanceof AdmittedCall next && isSame(next.request(), request);
+    add(
+        request,
+        session.answer(isAdmitted ? admitted.remove() : session.admit(request, this), this));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A batch may hold equal calls.
+  private static boolean isSame(JsonNode one, JsonNode other) {
+    return one == other;
   }
 
   private JsonNode parse() {
@@ -152,7 +190,7 @@ final class Exchange {
       return false;
     }
     if (!request.isArray()) {
-      add(request, session.answer(request, this));
+      answer(request);
     } else if (request.isEmpty() || request.size() > limits.batchLength()) {
       String why = "a batch holds 1 to " + limits.batchLength() + " requests";
       fail(session.refuse(Refusal.BATCH_LENGTH, why));
@@ -168,28 +206,32 @@ final class Exchange {
     return first.isString() && first.stringValue().length() <= SMALL_BYTES;
   }
 
-  private boolean answerNext(JsonNode requests) {
-    if (answered % MAX_GROUP == 0) {
-      session.preview(
-          requests
-              .valueStream()
-              .skip(answered)
-              .limit(MAX_GROUP)
-              .filter(call -> session.previewOf(call) != null && isSmall(call))
-              .toList());
+  private void prepareGroup(JsonNode requests, Methods.Group group) {
+    List<AdmittedCall> calls = new ArrayList<>();
+    for (int i = answered; i < Math.min(requests.size(), answered + MAX_GROUP); i++) {
+      JsonNode request = requests.get(i);
+      if (!group.equals(session.groupOf(request)) || !isSmall(request)) {
+        break;
+      }
+      calls.add(admitAhead(request));
     }
+    session.prepare(group, calls);
+  }
+
+  private boolean answerNext(JsonNode requests) {
     JsonNode request = requests.get(answered);
-    Outgoing answer =
-        reply.bytes() < limits.answerBytes()
-            ? session.answer(request, this)
-            : Session.failure(
-                Session.idOf(request),
-                session.refuse(
-                    Refusal.ANSWER_SIZE,
-                    "the batch's answer is too large: the limit is "
-                        + limits.answerBytes()
-                        + " bytes"));
-    add(request, answer);
+    if (admitted.isEmpty() && reply.bytes() >= limits.answerBytes()) {
+      String why =
+          "the batch's answer is too large: the limit is " + limits.answerBytes() + " bytes";
+      add(
+          request,
+          Session.failure(Session.idOf(request), session.refuse(Refusal.ANSWER_SIZE, why)));
+    } else {
+      if (admitted.isEmpty() && session.groupOf(request) instanceof Methods.Group group) {
+        prepareGroup(requests, group);
+      }
+      answer(request);
+    }
     return !isPaused && answered < requests.size();
   }
 }

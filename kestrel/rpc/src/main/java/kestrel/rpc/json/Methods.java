@@ -22,9 +22,13 @@ public final class Methods {
     Runnable start(Arguments arguments, Subscription subscription);
   }
 
-  /** Hears of several calls just before they are made, to do at once what they would each do. */
-  public interface Preview {
-    void expect(List<Arguments> calls);
+  /**
+   * Does at once, for several calls of one client, what they would each do, and {@linkplain
+   * Arguments#prepare leaves each its result}. They are then run in order, unless the client
+   * leaves. If it throws an {@link RpcError}, it must have done nothing.
+   */
+  public interface Group {
+    void prepare(List<Arguments> calls);
   }
 
   sealed interface Method {}
@@ -36,7 +40,7 @@ public final class Methods {
   record Unsubscribe() implements Method {}
 
   private final SortedMap<String, Method> byName = new TreeMap<>();
-  private final Map<String, Preview> previews = new HashMap<>();
+  private final Map<String, Group> groups = new HashMap<>();
 
   public Methods() {
     listThemselves();
@@ -46,7 +50,7 @@ public final class Methods {
   public Methods copy() {
     Methods copy = new Methods();
     copy.byName.putAll(byName);
-    copy.previews.putAll(previews);
+    copy.groups.putAll(groups);
     copy.listThemselves();
     return copy;
   }
@@ -64,14 +68,14 @@ public final class Methods {
     byName.put(unsubscribe, new Unsubscribe());
   }
 
-  public void addPreview(Preview preview, String... names) {
+  public void addGroup(Group group, String... names) {
     for (String name : names) {
-      previews.put(name, preview);
+      groups.put(name, group);
     }
   }
 
-  @Nullable Preview previewOf(String name) {
-    return previews.get(name);
+  @Nullable Group groupOf(String name) {
+    return groups.get(name);
   }
 
   @Nullable Method find(String name) {

@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import kestrel.protocol.FairWorkers;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * One client's requests. They get the workers in short turns, which count against the share of its
@@ -145,11 +144,11 @@ final class RequestQueue {
   }
 
   /**
-   * Begins the next request, and goes on while they can be previewed, which it returns. Two turns
-   * at once would each take every second nonce of a sender.
+   * Begins the next request, and goes on while they belong to one group, which it returns. Two
+   * turns at once would each take every second nonce of a sender.
    */
-  private synchronized List<JsonNode> beginNext(Queue<Begun> begun) {
-    List<JsonNode> calls = new ArrayList<>();
+  private synchronized List<Exchange> beginNext(Queue<Begun> begun) {
+    List<Exchange> calls = new ArrayList<>();
     while (calls.size() < Exchange.MAX_GROUP && waiting.poll() instanceof Request next) {
       Exchange exchange = next.paused == null ? next.session.begin(next.message) : next.paused;
       exchange.mayPause =
@@ -158,10 +157,11 @@ final class RequestQueue {
       unansweredBytes.addAndGet(next.paused == null ? 0 : -exchange.heldBytes());
       exchange.isRepeat = next.isRepeat;
       begun.add(new Begun(next, exchange));
-      if (!(exchange.callToPreview() instanceof JsonNode call)) {
+      if (!(exchange.group() instanceof Methods.Group group)
+          || !(calls.isEmpty() || group.equals(calls.getFirst().group()))) {
         break;
       }
-      calls.add(call);
+      calls.add(exchange);
     }
     return calls;
   }
@@ -197,10 +197,10 @@ final class RequestQueue {
     /** Says whether there was anything to do. */
     private boolean step() {
       if (begun.isEmpty() && mayWork()) {
-        List<JsonNode> calls = beginNext(begun);
-        if (!calls.isEmpty() && begun.peek() instanceof Begun first) {
+        List<Exchange> calls = beginNext(begun);
+        if (!calls.isEmpty()) {
           pace.count(calls.size(), System.nanoTime());
-          first.request.session.preview(calls);
+          Exchange.prepare(calls);
         }
       }
       if (!(begun.peek() instanceof Begun(Request request, Exchange exchange))
@@ -259,7 +259,7 @@ final class RequestQueue {
       reply = null;
       held.remove(this);
       unansweredBytes.addAndGet(-countedBytes);
-      return () -> answers.sendTo(whole -> take(asked, whole));
+      return () -> send(asked, answers);
     }
   }
 
@@ -292,10 +292,14 @@ final class RequestQueue {
   }
 
   private void replyWhenReleased(Request request, Response reply) {
-    CompletableFuture<?> released = reply.released();
-    Runnable send =
-        reply.isHeld() ? hold(request, reply) : () -> reply.sendTo(whole -> take(request, whole));
-    released.thenRun(send).whenComplete((_, failure) -> closeIfFailed(failure));
+    reply
+        .released()
+        .thenRun(reply.isHeld() ? hold(request, reply) : () -> send(request, reply))
+        .whenComplete((_, failure) -> closeIfFailed(failure));
+  }
+
+  private void send(Request request, Response reply) {
+    reply.sendTo(whole -> take(request, whole));
   }
 
   private Runnable hold(Request request, Response reply) {

@@ -36,7 +36,7 @@ final class RequestText {
   /** An id with a fraction or an exponent is kept as its text, which a double may not hold. */
   static JsonNode parse(byte[] text) {
     // Jackson alone would read the overlong form of a letter as that letter.
-    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) {
+    if (!isUtf8(text)) {
       throw new StreamReadException("the text is not in UTF-8");
     }
     int start = Arrays.mismatch(text, BYTE_ORDER_MARK) == 3 ? 3 : 0;
@@ -49,6 +49,15 @@ final class RequestText {
       }
     }
     return parsed;
+  }
+
+  /** Nearly all is ASCII, which the first loop finds many bytes at a time. */
+  static boolean isUtf8(byte[] text) {
+    int bits = 0;
+    for (byte each : text) {
+      bits |= each;
+    }
+    return bits >= 0 || ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8);
   }
 
   private static boolean hasInexactId(JsonNode request) {

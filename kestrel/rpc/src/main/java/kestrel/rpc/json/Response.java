@@ -16,6 +16,8 @@ final class Response {
   /** About what an answer costs beyond its bytes while it is held. */
   private static final int HOLD_BYTES = 256;
 
+  private static final CompletableFuture<?> AT_ONCE = CompletableFuture.completedFuture(true);
+
   /**
    * @param answer with no bytes for a notification
    * @param started the subscription whose id the answer gives
@@ -43,7 +45,7 @@ final class Response {
   }
 
   private final boolean isBatch;
-  private final List<Part> parts = new ArrayList<>();
+  private final List<Part> parts = new ArrayList<>(1);
   private long bytes;
   private int holds;
 
@@ -73,6 +75,9 @@ final class Response {
 
   /** Completes when no answer is held any longer. It does not refer to the reply. */
   CompletableFuture<?> released() {
+    if (parts.size() == 1) {
+      return parts.getFirst().hold instanceof CompletableFuture<?> hold ? hold : AT_ONCE;
+    }
     return CompletableFuture.allOf(
         parts.stream()
             .map(Part::hold)

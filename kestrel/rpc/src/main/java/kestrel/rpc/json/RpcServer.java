@@ -177,6 +177,8 @@ public final class RpcServer implements AutoCloseable {
             WebSocketServerProtocolConfig.newBuilder()
                 .websocketPath(request.uri())
                 .maxFramePayloadLength(requestBytes)
+                // Connection does that, in a tenth of the time.
+                .withUTF8Validator(false)
                 // A farewell would wait behind the unread answers, and keep them all in memory.
                 .sendCloseFrame(null)
                 .build();

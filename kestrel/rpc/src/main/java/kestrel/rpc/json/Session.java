@@ -34,6 +34,7 @@ final class Session {
   static final JsonMapper JSON = new JsonMapper();
 
   private static final Logger log = LoggerFactory.getLogger(Session.class);
+  private static final JsonNode VERSION = JSON.stringNode("2.0");
   private static final byte[] END = {'}'};
   private static final int ACCEPTED_REMEMBERED = 4_096;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -113,59 +114,101 @@ final class Session {
     stopsById.keySet().forEach(this::unsubscribe);
   }
 
-  Methods.@Nullable Preview previewOf(JsonNode request) {
+  Methods.@Nullable Group groupOf(JsonNode request) {
     JsonNode name = request.path("method");
-    return name.isString() ? service.methods().previewOf(name.stringValue()) : null;
+    return name.isString() ? service.methods().groupOf(name.stringValue()) : null;
   }
 
-  /** Shows their methods these requests, which are about to be answered. */
-  void preview(List<JsonNode> requests) {
-    if (requests.size() < 2 || !service.rate().allowsPreview(address, requests.size())) {
-      return;
-    }
-    Map<Methods.Preview, List<Arguments>> calls = new LinkedHashMap<>();
-    for (JsonNode request : requests) {
-      if (previewOf(request) instanceof Methods.Preview preview) {
-        calls
-            .computeIfAbsent(preview, _ -> new ArrayList<>())
-            .add(new Arguments(request.path("params"), address, Set.of()));
+  /** For calls of this session that follow each other, and whose methods have this group. */
+  void prepare(Methods.Group group, List<AdmittedCall> calls) {
+    List<Arguments> passed = new ArrayList<>(calls.size());
+    for (AdmittedCall call : calls) {
+      if (call instanceof AdmittedCall.Passed each) {
+        passed.add(each.arguments());
       }
     }
     try {
-      calls.forEach(Methods.Preview::expect);
+      if (passed.size() > 1) {
+        group.prepare(passed);
+      }
     } catch (RpcError error) {
       log.debug("A call will meet this again in its turn", error);
     } catch (RuntimeException e) {
-      log.error("A preview failed", e);
+      log.error("A group of calls failed", e);
       service.failures().accept(e);
     }
   }
 
-  Outgoing answer(JsonNode request, Exchange exchange) {
+  AdmittedCall admit(JsonNode request, Exchange exchange) {
     JsonNode id = idOf(request);
     JsonNode name = request.path("method");
-    if (!name.isString() || !request.path("jsonrpc").equals(JSON.stringNode("2.0"))) {
-      return failure(id, RpcError.invalidRequest("expected jsonrpc \"2.0\" and a method"));
+    if (!name.isString() || !request.path("jsonrpc").equals(VERSION)) {
+      RpcError error = RpcError.invalidRequest("expected jsonrpc \"2.0\" and a method");
+      return new AdmittedCall.Refused(request, failure(id, error));
     }
     if (id.isNull() && request.hasNonNull("id")) {
-      return failure(id, RpcError.invalidRequest("an id is a string or a number"));
+      RpcError error = RpcError.invalidRequest("an id is a string or a number");
+      return new AdmittedCall.Refused(request, failure(id, error));
     }
-    Outgoing answer;
     try {
-      answer = envelope(id, "result", call(name.stringValue(), request.path("params"), exchange));
+      return check(request, name.stringValue(), exchange);
+    } catch (RpcError error) {
+      return new AdmittedCall.Refused(
+          request, request.has("id") ? failure(id, error) : Outgoing.NONE);
+    }
+  }
+
+  private AdmittedCall check(JsonNode request, String name, Exchange exchange) {
+    Methods.Method method = service.methods().find(name);
+    // A client that could not unsubscribe would only go on costing more.
+    if (!(method instanceof Methods.Unsubscribe)
+        && !exchange.isRepeat
+        && !service.rate().allows(address)) {
+      service.count(Refusal.CALL_RATE);
+      throw service.rate().refusal();
+    }
+    if (method == null) {
+      throw RpcError.methodNotFound(name);
+    }
+    JsonNode params = request.path("params");
+    if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
+      throw RpcError.invalidParams("parameters are positional");
+    }
+    return new AdmittedCall.Passed(
+        request,
+        name,
+        method,
+        new Arguments(params, address, exchange.accepted),
+        method instanceof Methods.Subscribe subscribe ? reserve(subscribe) : null);
+  }
+
+  Outgoing answer(AdmittedCall call, Exchange exchange) {
+    return switch (call) {
+      case AdmittedCall.Refused refused -> refused.answer();
+      case AdmittedCall.Passed passed -> {
+        Outgoing answer = resultOrError(passed, exchange);
+        yield passed.request().has("id") ? answer : Outgoing.NONE;
+      }
+    };
+  }
+
+  private Outgoing resultOrError(AdmittedCall.Passed call, Exchange exchange) {
+    JsonNode id = idOf(call.request());
+    try {
+      Outgoing answer = envelope(id, "result", resultOf(call, exchange));
       if (answer.length() > service.limits().answerBytes()) {
         throw refuse(
             Refusal.ANSWER_SIZE,
             "the answer would pass " + service.limits().answerBytes() + " bytes");
       }
+      return answer;
     } catch (RpcError error) {
       exchange.isEarly = socket != null && error.waitBefore() == RpcError.Wait.UNTIL_CUT_OFF;
       exchange.isPaused = exchange.mayPause && error.waitBefore() == RpcError.Wait.BRIEF;
-      answer = failure(id, error);
+      return failure(id, error);
     } catch (RuntimeException e) {
-      answer = failure(id, errorOf(name.stringValue(), e));
+      return failure(id, errorOf(call.name(), e));
     }
-    return request.has("id") ? answer : Outgoing.NONE;
   }
 
   private RpcError errorOf(String method, Throwable failure) {
@@ -184,25 +227,12 @@ final class Session {
     return RpcError.internal(String.valueOf(cause.getMessage()));
   }
 
-  private @Nullable Object call(String name, JsonNode params, Exchange exchange) {
-    Methods.Method method = service.methods().find(name);
-    // A client that could not unsubscribe would only go on costing more.
-    if (!(method instanceof Methods.Unsubscribe)
-        && !exchange.isRepeat
-        && !service.rate().allows(address)) {
-      service.count(Refusal.CALL_RATE);
-      throw service.rate().refusal();
-    }
-    if (method == null) {
-      throw RpcError.methodNotFound(name);
-    }
-    if (!params.isArray() && !params.isMissingNode() && !params.isNull()) {
-      throw RpcError.invalidParams("parameters are positional");
-    }
-    Arguments arguments = new Arguments(params, address, exchange.accepted);
+  private @Nullable Object resultOf(AdmittedCall.Passed call, Exchange exchange) {
+    String name = call.name();
+    Arguments arguments = call.arguments();
     long startNanos = System.nanoTime();
     try {
-      Object result = call(method, arguments, exchange);
+      Object result = run(call, exchange);
       exchange.isPaused = exchange.mayPause && arguments.waitsBriefly();
       exchange.news = arguments.news();
       exchange.holdUntil(arguments.hold());
@@ -222,15 +252,17 @@ final class Session {
     }
   }
 
-  private @Nullable Object call(Methods.Method method, Arguments arguments, Exchange exchange) {
-    return switch (method) {
-      case Methods.Plain(Methods.Call call) -> call.answer(arguments);
-      case Methods.Subscribe subscribe -> subscribe(subscribe, arguments, exchange);
+  private @Nullable Object run(AdmittedCall.Passed call, Exchange exchange) {
+    Arguments arguments = call.arguments();
+    return switch (call.method()) {
+      case Methods.Plain plain -> plain.call().answer(arguments);
+      case Methods.Subscribe subscribe ->
+          start(subscribe.feed(), arguments, requireNonNull(call.subscription()), exchange);
       case Methods.Unsubscribe _ -> unsubscribe(arguments.parsed(0, id -> id));
     };
   }
 
-  private String subscribe(Methods.Subscribe method, Arguments arguments, Exchange exchange) {
+  private Subscription reserve(Methods.Subscribe method) {
     if (socket == null) {
       throw RpcError.methodNotFound("subscriptions need a WebSocket");
     }
@@ -242,11 +274,19 @@ final class Session {
       throw noRoom("this node has no room for more subscriptions from your address");
     }
     String id = idPrefix + Long.toString(ids.incrementAndGet(), Character.MAX_RADIX);
-    Subscription subscription = new Subscription(this, id, method.notification());
     // The feed may finish, or the connection close, before start returns.
     stopsById.put(id, () -> {});
+    if (closed) {
+      forget(id);
+    }
+    return new Subscription(this, id, method.notification());
+  }
+
+  private String start(
+      Methods.Feed feed, Arguments arguments, Subscription subscription, Exchange exchange) {
+    String id = subscription.id();
     try {
-      Runnable stop = method.feed().start(arguments, subscription);
+      Runnable stop = feed.start(arguments, subscription);
       if (stopsById.replace(id, stop) == null) {
         stop.run();
       } else if (closed) {

@@ -27,6 +27,10 @@ public final class Subscription {
     this.notification = notification;
   }
 
+  String id() {
+    return id;
+  }
+
   public synchronized void send(Object result) {
     Outgoing message = messageOf(result);
     if (early != null) {
@@ -72,7 +76,11 @@ public final class Subscription {
   }
 
   synchronized long earlyBytes() {
-    return early == null ? 0 : early.stream().mapToLong(Outgoing::length).sum();
+    long bytes = 0;
+    for (int i = 0; early != null && i < early.size(); i++) {
+      bytes += early.get(i).length();
+    }
+    return bytes;
   }
 
   /** The meter hears the length of each notification that waits from now on. */

@@ -1,5 +1,7 @@
 package kestrel.rpc.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -98,7 +100,22 @@ public final class DirectClient {
     return answer.join();
   }
 
-  /** The same, but nothing is run for a reply that is held. */
+  /** Each call is a method and its one parameter. */
+  public JsonNode sendBatch(List<List<String>> calls) {
+    String batch =
+        calls.stream()
+            .map(call -> new String(requestOf(call.getFirst(), call.getLast()), UTF_8))
+            .collect(joining(",", "[", "]"));
+    List<byte[]> replies = new ArrayList<>();
+    CompletableFuture<?> sent =
+        handle(session, batch.getBytes(UTF_8), reply -> replies.add(reply.toBytes()));
+    while (!sent.isDone()) {
+      assertThat(step.getAsBoolean()).as("something will release the reply").isTrue();
+    }
+    return Session.JSON.readTree(replies.getFirst());
+  }
+
+  /** As {@link #send}, but nothing is run for a reply that is held. */
   public CompletableFuture<JsonNode> begin(String method, Object... params) {
     List<byte[]> replies = new ArrayList<>();
     return handle(session, requestOf(method, params), reply -> replies.add(reply.toBytes()))

@@ -62,7 +62,7 @@ class RpcServerTest {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final CompletableFuture<Optional<RpcError>> release = new CompletableFuture<>();
   private final AtomicInteger largeAnswers = new AtomicInteger();
-  private final AtomicInteger previewed = new AtomicInteger();
+  private final AtomicInteger prepared = new AtomicInteger();
   private final Set<Long> askedFor = ConcurrentHashMap.newKeySet();
   private final HttpClient client = HttpClient.newHttpClient();
   private final RpcServer server;
@@ -72,9 +72,9 @@ class RpcServerTest {
     methods.add("length", arguments -> arguments.bytes(0).length);
     methods.add("number", arguments -> arguments.number(0, 99));
     methods.add("grouped", arguments -> arguments.number(0, 9_999));
-    methods.addPreview(
+    methods.addGroup(
         calls -> {
-          previewed.addAndGet(calls.size());
+          prepared.addAndGet(calls.size());
           calls.forEach(call -> call.number(0, 9_999));
         },
         "grouped");
@@ -148,9 +148,9 @@ class RpcServerTest {
   }
 
   @Test
-  void aBadCallThatEndsAPreviewFailsAlone() throws Exception {
+  void aBadCallThatEndsAGroupFailsAlone() throws Exception {
     JsonNode answers = post("[" + call("grouped", "\"x\"") + "," + call("grouped", "\"7\"") + "]");
-    assertThat(previewed).hasValue(2);
+    assertThat(prepared).hasValue(2);
     assertThat(answers.at("/0/error/code").intValue()).isEqualTo(-32602);
     assertThat(answers.at("/1/result").intValue()).isEqualTo(7);
   }
@@ -170,6 +170,17 @@ class RpcServerTest {
         }
       }
       assertThat(results).hasSize(2_000).doesNotContainNull();
+    }
+  }
+
+  @Test
+  void aTextFrameThatIsNotUtf8EndsItsWebSocket() throws Exception {
+    try (Socket socket = deafClient()) {
+      byte[] frame = frame("ab");
+      frame[frame.length - 1] = (byte) 0xff;
+      socket.getOutputStream().write(frame);
+      byte[] heard = socket.getInputStream().readAllBytes();
+      assertThat(heard).contains(0x88).containsSequence(1007 >> 8, 1007 & 0xff);
     }
   }
 
