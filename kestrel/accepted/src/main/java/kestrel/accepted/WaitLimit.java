@@ -12,6 +12,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.Tips;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.
@@ -38,6 +39,10 @@ public final class WaitLimit {
 
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
+
+  /** Delays grow with the load, so this must reach back to before an overload. */
+  private static final int DELAY_MEMORY_UNITS = 128;
+
   private static final int TOLERATED_UNITS = 3;
   private static final int HELD_UNITS = 2;
   private static final int LONGEST_DELAY_UNITS = 2;
@@ -80,10 +85,17 @@ public final class WaitLimit {
   private final long[] tips = new long[TIPS];
 
   private int nextTip;
+
+  /** Their median, unless they have changed since it was needed. */
+  private @Nullable Long usualTip;
+
   private long inBlocks;
   private long finalizedSlot;
   private long mostCarried;
   private long leastDelayMillis;
+
+  /** When all the room that finality has made will have been given out. */
+  private long reopenedMillis;
 
   /**
    * @param refuses false if it is only to count
@@ -107,20 +119,43 @@ public final class WaitLimit {
 
   void finalized(Header block) {
     finalizedSlot = block.slot();
+    long before = inBlocks;
     while (unfinalized.peekFirst() instanceof Unfinalized next && next.number <= block.number()) {
       inBlocks -= unfinalized.removeFirst().transactions;
       pace.add(finalizedSlot, next.transactions);
     }
-    long delayMillis = wallMillis.getAsLong() - params.slotStartMillis(finalizedSlot);
+    long nowMillis = wallMillis.getAsLong();
+    long delayMillis = nowMillis - params.slotStartMillis(finalizedSlot);
     lately.addLast(new Finalized(finalizedSlot, pace.endingAt(finalizedSlot), delayMillis));
-    lately.removeIf(each -> each.slot <= finalizedSlot - params.slotsIn(MEMORY_UNITS));
-    mostCarried = lately.stream().mapToLong(Finalized::carried).max().orElseThrow();
+    while (lately.getFirst().slot <= finalizedSlot - params.slotsIn(DELAY_MEMORY_UNITS)) {
+      lately.removeFirst();
+    }
+    mostCarried =
+        lately.reversed().stream()
+            .takeWhile(each -> each.slot > finalizedSlot - params.slotsIn(MEMORY_UNITS))
+            .mapToLong(Finalized::carried)
+            .max()
+            .orElseThrow();
     leastDelayMillis = lately.stream().mapToLong(Finalized::delayMillis).min().orElseThrow();
+    long freedMillis = (before - inBlocks) * units(PACE_UNITS) / Math.max(1, mostCarried);
+    long withheldMillis = withheldMillis() + freedMillis;
+    reopenedMillis = nowMillis + Math.min(withheldMillis, shortSpanMillis()) * 4 / 5;
+  }
+
+  /**
+   * A block's room is given out a quarter faster than the pace. All at once, it would be filled by
+   * one burst, and after a lost slot two bursts would stay together, as a large block and an empty
+   * one.
+   */
+  private long withheldMillis() {
+    long leftMillis = reopenedMillis - wallMillis.getAsLong();
+    return leftMillis > shortSpanMillis() ? 0 : Math.max(0, leftMillis) * 5 / 4;
   }
 
   void pooled(long tip) {
     tips[nextTip] = tip ^ Long.MIN_VALUE;
     nextTip = (nextTip + 1) % TIPS;
+    usualTip = null;
   }
 
   /** So many more of this priority are ready in the pool. */
@@ -171,9 +206,10 @@ public final class WaitLimit {
   }
 
   boolean outbids(long tip) {
-    long[] sorted = tips.clone();
-    Arrays.sort(sorted);
-    return Tips.canReplace(tip, sorted[TIPS / 2] ^ Long.MIN_VALUE);
+    if (usualTip == null) {
+      usualTip = Arrays.stream(tips).sorted().toArray()[TIPS / 2] ^ Long.MIN_VALUE;
+    }
+    return Tips.canReplace(tip, usualTip);
   }
 
   SubmitResult.Busy refuse(String address) {
@@ -187,7 +223,9 @@ public final class WaitLimit {
   }
 
   private long spanMillis(boolean isHeld) {
-    return isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+    return isHeld
+        ? shortSpanMillis() - withheldMillis()
+        : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
   }
 
   private boolean isHeld(String address) {

@@ -135,6 +135,11 @@ class WaitLimitTest extends RecordsFixture {
       floodUntilRefused();
       finalize(fill(2000));
     }
+    // The room of the last block comes back over 4.8 s.
+    wallMillis += 4000;
+    floodUntilRefused();
+    assertThat(accepted.backlog()).isEqualTo(2500 - 334);
+    wallMillis += 800;
     floodUntilRefused();
     // 2,000 in 6 s, for a slot, half of T, and a delay of T.
     assertThat(accepted.backlog()).isEqualTo(2500);
@@ -143,6 +148,24 @@ class WaitLimitTest extends RecordsFixture {
     wallMillis += 12_000;
     floodUntilRefused();
     assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST);
+  }
+
+  @Test
+  void delaysThatAnOverloadCausesDoNotLengthenTheQueue() {
+    for (int slot = 0; slot < 12; slot++) {
+      Block block = fill(0);
+      wallMillis += slot == 0 ? 0 : 4000;
+      finalize(block);
+    }
+    for (int slot = 0; slot < 4; slot++) {
+      floodUntilRefused();
+      Block block = fill(2000);
+      wallMillis += 4000;
+      finalize(block);
+    }
+    wallMillis += 4800;
+    floodUntilRefused();
+    assertThat(accepted.backlog()).isEqualTo(2500);
   }
 
   @Test
