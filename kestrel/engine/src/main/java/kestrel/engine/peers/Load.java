@@ -50,6 +50,7 @@ public final class Load {
 
   private final PeerContext context;
   private final Timer timer;
+  private final BlockLimit blockLimit;
   private final Deque<Import> imports = new ArrayDeque<>();
   private final Map<Hash, Boolean> fullBlocks = new BoundedMap<>(256);
 
@@ -73,6 +74,7 @@ public final class Load {
   Load(PeerContext context) {
     this.context = context;
     this.timer = context.newTimer();
+    this.blockLimit = new BlockLimit(context.params);
   }
 
   public Level level() {
@@ -93,7 +95,7 @@ public final class Load {
 
   /** How many transactions a slot the node allows for. */
   public int transactionsPerSlot() {
-    return Math.ceilDiv(context.params.maxTransactions(), judged.shrinkage);
+    return blockLimit.transactions();
   }
 
   public long stretch(long millis) {
@@ -119,6 +121,7 @@ public final class Load {
   }
 
   public void stored(Block block) {
+    blockLimit.stored(block);
     noteUse(block.hash(), block.body().size(), context.params.maxTransactions());
     noteUse(block.hash(), block.body().encodedLength(), context.params.maxBodyBytes());
   }
@@ -150,6 +153,7 @@ public final class Load {
 
   public void finalized(Header block) {
     finalityMillis = ageMillis(block);
+    blockLimit.finalized(block, finalityMillis >= quickMillis());
   }
 
   /**
@@ -172,17 +176,23 @@ public final class Load {
     boolean wasWorkSlow = wasWorkSlow();
     int level = LEVELS.indexOf(judged);
     boolean wasLate = isLate;
-    // Half of a short U is little more than the trips of one round, so a busy chain never meets it.
-    long quickMillis = Math.max(unitMillis / 2, 2 * context.params.gossipMillis());
     isLate = wasWorkSlow && !isCatchingUp && context.finalizedNumber() < due;
     if (isLate) {
       // Once may only be a cold start, and at 90% load a halved block takes five more to make up.
       level += wasLate || judged != Level.NORMAL ? 1 : 0;
-    } else if (!wasWorkSlow || finalityMillis < quickMillis) {
+    } else if (!wasWorkSlow || finalityMillis < quickMillis()) {
       level--;
     }
     judged = LEVELS.get(Math.clamp(level, 0, LEVELS.indexOf(Level.SWAMPED)));
+    blockLimit.judge(Math.ceilDiv(context.params.maxTransactions(), judged.shrinkage));
     context.consensus.limitBlocks(transactionsPerSlot());
+  }
+
+  /**
+   * Half of a short U is little more than the trips of one round, so a busy chain never meets it.
+   */
+  private long quickMillis() {
+    return Math.max(context.units(1) / 2, 2 * context.params.gossipMillis());
   }
 
   private boolean wasWorkSlow() {
