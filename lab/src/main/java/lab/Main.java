@@ -49,6 +49,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // A virtual thread is never preempted, so streams that are behind would hold up the links.
+    System.setProperty(
+        "jdk.virtualThreadScheduler.parallelism",
+        Integer.toString(Runtime.getRuntime().availableProcessors() + 8));
     System.exit(
         new CommandLine(new Main()).setExecutionExceptionHandler(new PlainErrors()).execute(args));
   }

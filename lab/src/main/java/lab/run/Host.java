@@ -279,7 +279,7 @@ public final class Host implements AutoCloseable {
 
   private void startTraffic(Activities traffic, long untilMillis) {
     Scenario scenario = site.scenario();
-    Accounts users = Accounts.users(site.plan().seed(), scenario.state().users());
+    Accounts users = site.plan().users();
     for (Traffic stream : scenario.streams()) {
       if (!site.sends(stream)) {
         continue;

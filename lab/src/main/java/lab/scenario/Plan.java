@@ -38,6 +38,7 @@ public final class Plan {
   private final Scenario scenario;
   private final long seed;
   private final int hosts;
+  private final Accounts users;
   private final List<Member> members = new ArrayList<>();
   private final Map<Group.Role, Integer> keysDealt = new EnumMap<>(Group.Role.class);
 
@@ -45,6 +46,7 @@ public final class Plan {
     this.scenario = scenario;
     this.seed = seed;
     this.hosts = hosts;
+    this.users = Accounts.users(seed, scenario.state().users());
     scenario.groups().forEach(this::place);
     if (seats() < 1 || seats() > ValidatorSet.MAX_MEMBERS) {
       throw new OperatorError("the scenario's groups must hold from 1 to 1,000 validator keys");
@@ -69,6 +71,11 @@ public final class Plan {
 
   public long seed() {
     return seed;
+  }
+
+  /** Making the genesis derives their keys, which a stream would otherwise do in its first peak. */
+  public Accounts users() {
+    return users;
   }
 
   public int hosts() {
@@ -194,7 +201,7 @@ public final class Plan {
   private Genesis genesis(long genesisMillis) {
     Scenario.State state = scenario.state();
     Genesis genesis =
-        new Genesis(seed, scenario.chain().startingAt(genesisMillis), seats(), state.users())
+        new Genesis(seed, scenario.chain().startingAt(genesisMillis), seats(), users)
             .fillers(state.fillers())
             .userStorage(state.owners(), state.items(), state.itemBytes())
             .elections(scenario.chain().terms(), seats() + scenario.chain().spareSeats())
