@@ -78,10 +78,10 @@ class GroupTest {
             TrustedProxies.NONE,
             rate,
             RpcMeter.NONE);
-    String form = "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"%s\",\"params\":[\"%s\"]}";
     String batch =
         Stream.of(calls)
-            .map(call -> form.formatted((Object[]) call.split(" ", 2)))
+            .map(call -> call.split(" ", 2))
+.map(words -> "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"%s\",\"params\":[\"%s\"]}".formatted(words[0], words[1]))
             .collect(joining(",", "[", "]"));
     List<Outgoing> replies = new ArrayList<>();
     DirectClient.handle(
