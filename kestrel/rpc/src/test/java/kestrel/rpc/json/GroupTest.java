@@ -81,7 +81,9 @@ class GroupTest {
     String batch =
         Stream.of(calls)
             .map(call -> call.split(" ", 2))
-.map(words -> "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"%s\",\"params\":[\"%s\"]}".formatted(words[0], words[1]))
+            .map(words ->
+                "{\"jsonrpc\":\"2.0\",\"id\":1,\"method\":\"%s\",\"params\":[\"%s\"]}"
+                    .formatted(words[0], words[1]))
             .collect(joining(",", "[", "]"));
     List<Outgoing> replies = new ArrayList<>();
     DirectClient.handle(
