@@ -3,6 +3,7 @@
 import { isWithinLimits } from "../core/execution/execution.js";
 import {
   hashesOf,
+  isBodyOf,
   noteHashes,
   shortId,
   type Body,
@@ -12,7 +13,7 @@ import {
 } from "../core/codec/block.js";
 import { byteLength } from "../core/codec/scale.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
-import { blake2b } from "../core/crypto.js";
+import { hashInto } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../core/recent.js";
 import { sample } from "./addresses.js";
@@ -27,12 +28,14 @@ const REMEMBERED_ANNOUNCES = 16;
 const AUTHOR_PEERS = 16;
 
 const checkInput = Buffer.alloc(64);
+const checkOutput = Buffer.alloc(32);
 
 /** A short id, and then its check. */
 export function entryOf(block: Hash, transaction: Hash): string {
   checkInput.write(block.slice(2), "hex");
   checkInput.write(transaction.slice(2), 32, "hex");
-  return shortId(transaction) + blake2b(checkInput).toString("hex", 0, 2);
+  hashInto(checkOutput, 0, 32, checkInput, 0, 64);
+  return shortId(transaction) + checkOutput.toString("hex", 0, 2);
 }
 
 export class Announces {
@@ -98,20 +101,27 @@ export class Announces {
     const { blocks, pool, store } = this.node;
     const { hash } = header;
     if (entries.length > store.params.maxTransactions) return;
-    const hashes: (Hash | undefined)[] = entries.map(() => undefined);
-    const body = entries.map((entry, index) => {
-      if (typeof entry !== "string") return entry;
-      const found = pool.find(shortId(entry));
-      if (!found || entryOf(hash, found.hash) !== entry) return undefined;
-      hashes[index] = found.hash;
-      return found.transaction;
-    });
+    const pooled = entries.map((it) =>
+      typeof it === "string" ? pool.find(shortId(it)) : undefined,
+    );
+    const hashes = pooled.map((it) => it?.hash);
+    const body = entries.map((it, index) =>
+      typeof it === "string" ? pooled[index]?.transaction : it,
+    );
     // A few short ids could otherwise stand for gigabytes to hash.
+    const fits = (found: Body) => isWithinLimits(store.params, found, body.length);
+    // The body's root says more than the checks do, for a fraction of the time.
+    if (body.every((it) => !!it)) {
+      const whole = noteHashes([...body], hashes);
+      if (fits(whole) && isBodyOf(header, whole)) return void blocks.add(header, whole);
+    }
+    for (const [index, known] of hashes.entries()) {
+      if (known && entryOf(hash, known) !== entries[index]) body[index] = hashes[index] = undefined;
+    }
     const found = body.filter((transaction) => !!transaction);
-    if (!isWithinLimits(store.params, found, body.length)) return;
+    if (!fits(found)) return;
     const indices = [...body.keys()].filter((index) => !body[index]);
-    if (indices.length === 0) return void blocks.add(header, noteHashes(found, hashes));
-    if (!this.sync.mayAskForBody(hash, peer)) return;
+    if (indices.length === 0 || !this.sync.mayAskForBody(hash, peer)) return;
     const answer = peer.request(
       { type: "getMissing", block: hash, indices },
       ({ transactions }) => {

@@ -11,6 +11,8 @@ import { FairQueue, SHARES } from "../steps.js";
 const MAX_BATCHES = 2;
 /** A batch ends at so many, or when it should take so long, by what its origins' last ones took. */
 const [BATCH_COUNT, BATCH_MILLIS] = [128, 8];
+/** One origin's turn is of so many at most, and of only one if two would take longer. */
+const [TURN_COUNT, TURN_MILLIS] = [8, 0.4];
 const REMEMBERED_ORIGINS = 4096;
 
 /** Roughly the bytes that it takes to hold, so that one bound serves for number and size. */
@@ -30,13 +32,21 @@ function likelyTip(transaction: Transaction): number {
   const era = lengthAt(0) + 99;
   const nonce = era + (transaction[era] === 0 ? 1 : 2);
   const tip = nonce + lengthAt(nonce);
-  const bytes = transaction.subarray(tip, tip + lengthAt(tip));
-  const whole = bytes.reduceRight((sum, byte) => 256 * sum + byte, 0);
-  return Math.floor(whole / (bytes.length > 4 ? 256 : 4));
+  const end = Math.min(tip + lengthAt(tip), transaction.length);
+  let whole = 0;
+  for (let at = end - 1; at >= tip; at--) whole = 256 * whole + transaction[at];
+  return Math.floor(whole / (end - tip > 4 ? 256 : 4));
 }
 
 /** `queue` is the shortest that it waits in. */
-type Item = { hash: Hash; transaction: Transaction; tip: number; queue?: Queue; isSent?: true };
+type Item = {
+  id: string;
+  hash: Hash;
+  transaction: Transaction;
+  tip: number;
+  queue?: Queue;
+  isSent: boolean;
+};
 /** `priority` is that of the last to be pooled from it. */
 type Queue = { origin: string; weight: number; items: Item[]; priority?: Priority };
 /** Its origin has been charged `millis` for it. */
@@ -61,8 +71,8 @@ export class Arrivals {
   private readonly costs = new Recent<{ millis: number }>(REMEMBERED_ORIGINS);
   private weight = 0;
   private batches = 0;
-  /** The one whose turn has just come. */
-  private next?: Sent;
+  /** Those whose turn has just come. */
+  private next: Sent[] = [];
   private isStopped = false;
 
   constructor(
@@ -86,8 +96,10 @@ export class Arrivals {
 
   /** Returns false if there is no room, and that origin has its share already. */
   add(hash: Hash, transaction: Transaction, origin: string): boolean {
-    if (this.waiting.has(shortId(hash))) return true;
-    return this.enqueue({ hash, transaction, tip: likelyTip(transaction) }, origin);
+    const id = shortId(hash);
+    if (this.waiting.has(id)) return true;
+    const tip = likelyTip(transaction);
+    return this.enqueue({ id, hash, transaction, tip, queue: undefined, isSent: false }, origin);
   }
 
   /** Another origin has it too. Being first with a transaction must be no way to bury it in junk. */
@@ -99,7 +111,7 @@ export class Arrivals {
   }
 
   private enqueue(item: Item, origin: string): boolean {
-    const { hash, transaction, tip } = item;
+    const { id, transaction, tip } = item;
     origin = bySize(origin, item);
     if (tip > (this.queues.get(origin)?.items[0]?.tip ?? Infinity)) origin += "/tipped";
     const queue = this.queues.get(origin) ?? { origin, weight: 0, items: [] };
@@ -108,9 +120,11 @@ export class Arrivals {
     queue.items.push(item);
     queue.weight += weightOf(transaction);
     this.weight += weightOf(transaction);
-    if (!this.queues.has(origin)) this.turns.add(origin, () => this.takeTurn(queue));
-    this.queues.set(origin, queue);
-    this.waiting.set(shortId(hash), item);
+    if (queue.items.length === 1) {
+      this.turns.add(origin, () => this.takeTurn(queue));
+      this.queues.set(origin, queue);
+    }
+    this.waiting.set(id, item);
     if (this.batches < MAX_BATCHES) void this.work();
     return true;
   }
@@ -138,23 +152,29 @@ export class Arrivals {
       this.turns.length > 0 && batch.length < BATCH_COUNT && millis < BATCH_MILLIS;
     ) {
       this.turns.runNext();
-      const sent = this.next!;
-      if (sent.item.isSent || this.waiting.get(shortId(sent.item.hash)) !== sent.item) continue;
-      sent.item.isSent = true;
-      batch.push(sent);
-      this.turns.charge(sent.queue.origin, sent.millis);
-      millis += sent.millis;
+      if (this.next.length === 0) continue;
+      const chargedMillis = this.next.length * this.next[0].millis;
+      this.turns.charge(this.next[0].queue.origin, chargedMillis);
+      millis += chargedMillis;
+      batch.push(...this.next);
     }
     return batch;
   }
 
   private takeTurn(queue: Queue): void {
-    const item = queue.items.shift()!;
-    queue.weight -= weightOf(item.transaction);
-    this.weight -= weightOf(item.transaction);
+    const { millis } = this.costOf(queue);
+    const count = Math.min(Math.floor(TURN_MILLIS / millis) || 1, TURN_COUNT);
+    this.next = [];
+    for (let left = count; left > 0 && queue.items.length > 0; left--) {
+      const item = queue.items.shift()!;
+      queue.weight -= weightOf(item.transaction);
+      this.weight -= weightOf(item.transaction);
+      if (item.isSent || this.waiting.get(item.id) !== item) continue;
+      item.isSent = true;
+      this.next.push({ item, queue, millis });
+    }
     if (queue.items.length > 0) this.turns.add(queue.origin, () => this.takeTurn(queue));
     else this.queues.delete(queue.origin);
-    this.next = { item, queue, millis: this.costOf(queue).millis };
   }
 
   /** A new origin's may be of any cost, so its first ends a batch. */
@@ -180,7 +200,7 @@ export class Arrivals {
     const totals = new Map<Queue, { count: number; millis: number; chargedMillis: number }>();
     for (const [index, { item, queue, millis }] of batch.entries()) {
       const startMillis = performance.now();
-      if (this.waiting.delete(shortId(item.hash))) {
+      if (this.waiting.delete(item.id)) {
         const priority = this.host.take(item.hash, item.transaction, results[index].answer);
         queue.priority = priority ?? queue.priority;
       }

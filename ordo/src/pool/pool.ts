@@ -40,6 +40,7 @@ const NOT_READY = -1n;
 const MODEST_WEIGHT = 2 ** 17;
 
 export interface Entry {
+  readonly id: string;
   readonly hash: Hash;
   readonly transaction: Transaction;
   readonly account: Account;
@@ -80,6 +81,8 @@ function after({ account: { run }, nonce }: Entry): Entry | undefined {
   return next?.nonce === nonce + 1 && next.rank !== NOT_READY ? next : undefined;
 }
 
+const statusOf = ({ rank }: Entry) => (rank === NOT_READY ? "future" : "ready");
+
 type Named = Pick<Validation, "sender" | "nonce">;
 
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
@@ -99,7 +102,10 @@ export class Pool extends EventEmitter<{
   private readonly senders = new Rotation(this.accounts);
   private readonly reports = new Set<Entry>();
   /** By their last blocks. */
-  private readonly mortal = new btree.default<number, Set<Entry>>();
+  private readonly mortal = new btree.default<number, Set<Entry>>(
+    undefined,
+    btree.simpleComparator,
+  );
   private weight = 0;
   private bytes = 0;
   private heads = 0;
@@ -167,7 +173,7 @@ export class Pool extends EventEmitter<{
 
   status(hash: Hash): "ready" | "future" | undefined {
     const entry = this.entry(hash);
-    return entry && (entry.rank === NOT_READY ? "future" : "ready");
+    return entry && statusOf(entry);
   }
 
   /** X11: one block can make thousands of reports stale, and this one has not been validated since. */
@@ -239,7 +245,7 @@ export class Pool extends EventEmitter<{
     name: Named,
     isOffered = false,
   ): Refusal | undefined {
-    finish(this.droppingDead(name.sender, name.nonce));
+    if (this.accounts.has(name.sender)) finish(this.droppingDead(name.sender, name.nonce));
     const pooled = this.accounts.get(name.sender)?.run.find(({ nonce }) => nonce === name.nonce);
     const leader = isOffered ? undefined : this.leaderAt(name);
     const tips = pooled ? [this.tipOf(pooled.transaction)] : [];
@@ -261,22 +267,36 @@ export class Pool extends EventEmitter<{
     hash = hashOf(transaction),
     isOffered = false,
   ): Refusal | undefined {
-    if (this.entries.has(shortId(hash))) return { why: "pooled", reason: "already pooled" };
+    const id = shortId(hash);
+    if (this.entries.has(id)) return { why: "pooled", reason: "already pooled" };
     const result = validation ?? this.validate(transaction);
     if ("refused" in result) return { why: "invalid", reason: result.refused };
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
     const refusal = this.refusalAsRival(transaction, hash, result, isOffered);
     if (refusal) return refusal;
-    const account: Account = this.accounts.get(key) ?? { key, run: [], nonce, weight: 0, bytes: 0 };
+    const account: Account = this.accounts.get(key) ?? {
+      key,
+      run: [],
+      nonce,
+      weight: 0,
+      bytes: 0,
+      gap: undefined,
+    };
     const rival = account.run.find((other) => other.nonce === nonce);
-    const standing = {
+    const entry: Entry = {
+      id,
+      hash,
+      transaction,
+      account,
+      nonce,
+      priority,
+      lastBlock,
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
       checkedAt: this.heads,
       isPooled: false,
     };
-    const entry = { hash, transaction, account, nonce, priority, lastBlock, ...standing };
     if (rival) this.remove(rival);
     this.insert(entry);
     this.settle(account, accountNonce);
@@ -287,7 +307,7 @@ export class Pool extends EventEmitter<{
       return { why: "full", reason };
     }
     if (rival) this.emit("status", rival.hash, "dropped");
-    this.emit("status", hash, this.status(hash)!);
+    this.emit("status", hash, statusOf(entry));
     this.emit("added", hash, isLocal);
     return undefined;
   }
@@ -348,10 +368,10 @@ export class Pool extends EventEmitter<{
   }
 
   private insert(entry: Entry): void {
-    const { account, hash, nonce, transaction } = entry;
+    const { account, id, nonce, transaction } = entry;
     account.run.splice(account.run.findLastIndex((other) => other.nonce < nonce) + 1, 0, entry);
     this.accounts.set(account.key, account);
-    this.entries.set(shortId(hash), entry);
+    this.entries.set(id, entry);
     entry.isPooled = true;
     account.weight += weightOf(transaction);
     this.weight += weightOf(transaction);
@@ -359,16 +379,17 @@ export class Pool extends EventEmitter<{
     this.bytes += transaction.length;
     if (entry.rank !== NOT_READY) this.readyCount++;
     if (entry.priority >= REPORT_PRIORITY) this.reports.add(entry);
-    if (!this.mortal.has(entry.lastBlock)) this.mortal.set(entry.lastBlock, new Set());
-    this.mortal.get(entry.lastBlock)!.add(entry);
+    const coevals = this.mortal.get(entry.lastBlock);
+    if (coevals) coevals.add(entry);
+    else this.mortal.set(entry.lastBlock, new Set([entry]));
     this.noteChange(account);
   }
 
   private remove(entry: Entry): void {
-    const { account, hash, transaction } = entry;
+    const { account, id, transaction } = entry;
     account.run.splice(account.run.indexOf(entry), 1);
     if (account.run.length === 0) this.accounts.delete(account.key);
-    this.entries.delete(shortId(hash));
+    this.entries.delete(id);
     entry.isPooled = false;
     account.weight -= weightOf(transaction);
     this.weight -= weightOf(transaction);
@@ -405,7 +426,7 @@ export class Pool extends EventEmitter<{
       entry.rank = rank;
       if (!hasChanged) continue;
       this.readyCount += rank === NOT_READY ? -1 : 1;
-      this.emit("status", entry.hash, this.status(entry.hash)!);
+      this.emit("status", entry.hash, statusOf(entry));
     }
     if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };
     this.noteChange(account);
@@ -453,11 +474,13 @@ export class Pool extends EventEmitter<{
     for (const body of enacted) {
       if (body.some(isReport)) this.reportedAt = this.heads;
       for (const hash of hashesOf(body)) {
-        this.arrivals.delete(shortId(hash));
-        const entry = this.entry(hash);
-        if (!entry) continue;
+        const id = shortId(hash);
+        this.arrivals.delete(id);
+        const entry = this.entries.get(id);
+        if (entry?.hash !== hash) continue;
         this.remove(entry);
-        nonces.set(entry.account, Math.max(entry.account.nonce, entry.nonce + 1));
+        const { account, nonce } = entry;
+        if (account.run.length > 0) nonces.set(account, Math.max(account.nonce, nonce + 1));
       }
     }
     for (const entry of this.mortal.getRange(0, head.number, true).flatMap(([, it]) => [...it])) {

@@ -16,6 +16,7 @@ export type Challenge = Hex;
 export const Challenge = scale.fixedHex(16);
 
 const hashesByBody = new WeakMap<Body, Hash[]>();
+const rootsByBody = new WeakMap<Body, { inherent?: Transaction; root: Hash }>();
 const someHashesByBody = new WeakMap<Body, (Hash | undefined)[]>();
 
 export const ZERO_CHALLENGE: Challenge = scale.toHex(Buffer.alloc(16));
@@ -229,8 +230,12 @@ export function extrinsics(body: Body, inherent?: Transaction): Transaction[] {
 }
 
 export function bodyRoot(body: Body, inherent?: Transaction): Hash {
+  const known = rootsByBody.get(body);
+  if (known && known.inherent === inherent) return known.root;
   const hashes = inherent ? [...hashesOf(body), hashOf(inherent)] : hashesOf(body);
-  return hashOf(Buffer.from(hashes.map((hash) => hash.slice(2)).join(""), "hex"));
+  const root = hashOf(Buffer.from(hashes.map((hash) => hash.slice(2)).join(""), "hex"));
+  rootsByBody.set(body, { inherent, root });
+  return root;
 }
 
 /** Several parts of the node need them. The body must not change afterwards. */
