@@ -89,14 +89,13 @@ test("a held address gets what the network carries in a slot, half a T and the d
   assert.equal(flood(5000), 3750 - 100);
 });
 
-test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", (context) => {
-  const { flood, send, accepted, wait } = start(context);
+test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", async (context) => {
+  const { flood, send, include, wait } = start(context);
   assert.ok(send("till 0", "till"));
   wait(4000);
   assert.ok(send("gap 16") && send("far 17") && send("rival 0"));
+  await include(["included 0"]);
   flood(9000);
-  accepted.fates.recentBlockHolding = (hash) =>
-    hash === hashOf(transaction("included 0")) ? ({} as never) : undefined;
   const passing = ["s0 0", "included 0", "gap 0", "rival 0 0 9999", "tipped 0 1", "nameless"];
   assert.deepEqual(
     passing.filter((it) => !send(it)),
@@ -153,6 +152,16 @@ test("an address that overtakes the backlog gets 1,024 places for 4U, though it 
   assert.equal(flood(1, "quick"), 0);
 });
 
+test("a payment that was final long ago is not refused as busy", async (context) => {
+  const { door, send, flood, include, finalize } = start(context);
+  assert.ok(send("paid 0"));
+  for (let block = 0; block < 40; block++) await include(block === 0 ? ["paid 0"] : []);
+  await finalize(["paid 0"]);
+  assert.equal(flood(7000), 6144);
+  const refusals = ["paid 0", "paid 1"].map((it) => !!door.refusal(transaction(it), "flood"));
+  assert.deepEqual(refusals, [false, true]);
+});
+
 test("a node whose own queue is long refuses with no backlog, but not a light user", (context) => {
   const { fresh, send } = start(context);
   assert.equal(fresh(300).filter((it) => send(it, "flood", 1000)).length, 300);
@@ -185,9 +194,16 @@ for (const isOn of [true, false]) {
   });
 }
 
-const todo = "known bug refusals-fill-ordo: no more than";
-test("a node that cannot even refuse fast enough still takes many", { todo }, (context) => {
-  const { fresh, send } = start(context);
-  const passed = fresh(5000).filter((text) => send(text, "flood", 2000));
+test("a node that cannot even refuse fast enough spends a quarter of its time on taking", (context) => {
+  const { fresh, send, wait } = start(context);
+  const [takingMillis, refusingMillis] = [0.2, 0.16];
+  const passed = fresh(5000).filter((text) => {
+    const hasPassed = send(text, "flood", 2000);
+    wait(hasPassed ? takingMillis : refusingMillis);
+    return hasPassed;
+  });
   assert.ok(passed.length >= 1000, `no more than ${passed.length} passed`);
+  const beyondLateRun = passed.length - 256;
+  const share = (beyondLateRun * takingMillis) / ((5000 - passed.length) * refusingMillis);
+  assert.equal(share.toFixed(2), "0.33");
 });

@@ -116,7 +116,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const { origin, isOwn, isAlone, owner } = source;
     const mayHaveLost = pool.mayHaveLost(hash);
     // A keeper that is behind gets mostly these.
-    const recent = pool.entry(hash) ? undefined : this.fates.recentBlockHolding(hash);
+    const recent = isOwn || pool.entry(hash) ? undefined : this.fates.recentBlockHolding(hash);
     if (recent && recent.number <= told.finalized.number) return { hash, finalIn: recent.hash };
     let answer = pool.validationOf(hash) ?? pool.validate(transaction);
     let block: Header | undefined;

@@ -7,7 +7,6 @@ import { hashOf } from "../core/crypto.js";
 import { highestFirst, leastToReplace } from "../core/execution/priority.js";
 import { Recent } from "../core/recent.js";
 import type { Core } from "../node/core.js";
-import type { Fates } from "./fates.js";
 import type { Kept } from "./kept.js";
 import type { KeptEvents } from "./review.js";
 import type { Table } from "./table.js";
@@ -17,6 +16,10 @@ const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 6144];
 const SHORT_RUN = 16;
 /** An address with fewer waiting is not what makes its requests late. */
 const LATE_RUN = 256;
+/** Requests that are late get this much of the time that refusing their like has taken. */
+const LATE_SHARE = 1 / 3;
+/** A longer wait between two requests was for something else. No more is ever saved up, either. */
+const MAX_REQUEST_MILLIS = 1;
 /** The short runs of all addresses share so many places. */
 const SHORT_RUN_PLACES = 8192;
 /** An address that is new, or overtakes the backlog, needs no pace to have so many waiting. */
@@ -27,7 +30,7 @@ const REMEMBERED_ADDRESSES = 4096;
 
 type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "told" | "now"> & {
   consensus: { slots: Slots };
-  accepted: EventEmitter<KeptEvents> & { table: Table; fates: Fates };
+  accepted: EventEmitter<KeptEvents> & { table: Table };
 };
 
 interface Finalized {
@@ -65,6 +68,8 @@ export class Door {
   /** The last to enter the pool. Their tips are read only at need. */
   private readonly latest: { transaction: Transaction; tip?: bigint }[] = [];
   private medianTip?: bigint;
+  /** The time that late requests may still take, and what the last request adds for each of its own ms. */
+  private readonly late = { creditMillis: 0, rate: 0, sinceMillis: 0 };
 
   constructor(private readonly node: Host) {
     node.on("head", ({ retracted, enacted }) => this.moveHead(retracted, enacted));
@@ -82,6 +87,7 @@ export class Door {
 
   /** Gives how long to wait, if it is refused. Its request has lain here for `queuedMillis`. */
   refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
+    this.closeLastRequest();
     if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction)) return undefined;
     noteNow(this.refusals, address);
     // Those who were refused together should not return together.
@@ -107,7 +113,8 @@ export class Door {
     if (waiting < Math.min(SHORT_RUN, SHORT_RUN_PLACES / this.waiting.size)) return true;
     const isHeld = this.isHeld(address);
     // This node's own intake is then the limit, and no backlog would show it.
-    if (waiting >= LATE_RUN && queuedMillis > (isHeld ? T / 4 : U)) return false;
+    const isLate = waiting >= LATE_RUN && queuedMillis > (isHeld ? T / 4 : U);
+    if (isLate && !this.hasTimeForLate()) return false;
     const pace = () => this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0);
     return (
       !this.isBusyFor(isHeld) ||
@@ -115,6 +122,22 @@ export class Door {
       (!isHeld && waiting < this.placesIfNew(address)) ||
       (waiting < NEW_RUN && this.isWithin(PACE_UNITS, this.overtakings, address))
     );
+  }
+
+  /** Where refusing is too slow to drain the queue, all requests are late, and none would pass. */
+  private hasTimeForLate(): boolean {
+    const mayPass = this.late.creditMillis > 0;
+    this.late.rate = mayPass ? -1 : LATE_SHARE;
+    return mayPass;
+  }
+
+  /** A request's time runs until the next one begins, so that it covers reading and answering. */
+  private closeLastRequest(): void {
+    const { late } = this;
+    const millis = Math.min(performance.now() - late.sinceMillis, MAX_REQUEST_MILLIS);
+    late.creditMillis = Math.min(late.creditMillis + late.rate * millis, MAX_REQUEST_MILLIS);
+    late.sinceMillis = performance.now();
+    late.rate = 0;
   }
 
   private spanMillis(isHeld: boolean): number {
@@ -148,10 +171,11 @@ export class Door {
     const { accepted, chain, pool, told } = this.node;
     const hash = hashOf(transaction);
     if (accepted.table.byHash.has(hash) || pool.entry(hash)) return true;
-    if (accepted.fates.recentBlockHolding(hash)) return true;
     const name = chain.identify(told.head, transaction);
     if (!name || pool.holdsNear(name, SHORT_RUN)) return true;
     if (accepted.table.record(name).length > 0) return true;
+    // It may have been paid, however long ago, and "busy" would say that it was not.
+    if (name.nonce < (chain.nonce(told.head, name.sender) ?? 0)) return true;
     // Most have no tip, or too little to replace anything.
     if (name.tip < leastToReplace(0n)) return false;
     this.medianTip ??=

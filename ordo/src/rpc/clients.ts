@@ -73,10 +73,10 @@ export class Client {
   private pieces = 0;
   private current?: Job;
   /** These go first, so that none tells of an earlier state than an answer has. */
-  private readonly notifications = new Set<Job>();
-  private readonly requests = new Set<Job>();
+  private readonly notifications: Job[] = [];
+  private readonly requests: Job[] = [];
   /** What can be begun for the last of those, ahead of their turns. */
-  private readonly preparations = new Map<Job, () => void>();
+  private readonly preparations: { job: Job; prepare(): void }[] = [];
 
   constructor(
     readonly socket: Socket,
@@ -139,11 +139,11 @@ export class Client {
     yield* event;
   }
 
-  private enqueue(queue: Set<Job>, bytes: number, work: Job["work"], prepare?: () => void): void {
+  private enqueue(queue: Job[], bytes: number, work: Job["work"], prepare?: () => void): void {
     if (this.socket.destroyed) return;
     const job = { bytes: 0, work };
-    queue.add(job);
-    if (prepare) this.preparations.set(job, prepare);
+    queue.push(job);
+    if (prepare) this.preparations.push({ job, prepare });
     if (queue === this.requests) this.readAhead(JOB_BYTES + bytes);
     this.charge(job, JOB_BYTES + bytes);
     this.clients.schedule(this);
@@ -157,11 +157,11 @@ export class Client {
   /** One with no request waiting is always read, so that no flood can shut it out. */
   private get mayRead(): boolean {
     if (this.socket.destroyed) return false;
-    return this.requests.size === 0 || this.clients.aheadBytes < READ_AHEAD_BYTES;
+    return this.requests.length === 0 || this.clients.aheadBytes < READ_AHEAD_BYTES;
   }
 
   private nextRequest(): Job | undefined {
-    const job = shift(this.requests);
+    const job = this.requests.shift();
     if (job) this.readAhead(-job.bytes);
     return job;
   }
@@ -183,9 +183,9 @@ export class Client {
 
   private work(): boolean {
     if (this.socket.destroyed || this.readByMillis) return false;
-    const job = (this.current ??= shift(this.notifications) ?? this.nextRequest());
+    const job = (this.current ??= this.notifications.shift() ?? this.nextRequest());
     if (!job) return false;
-    this.preparations.delete(job);
+    if (this.preparations[0]?.job === job) this.preparations.shift();
     this.prepareOne();
     const { done, value } = job.work.next();
     if (done) this.finish(job, value);
@@ -197,10 +197,8 @@ export class Client {
   }
 
   private prepareOne(): void {
-    const [next] = this.preparations;
-    if (!next || this.requests.size - this.preparations.size >= CHECKS_AHEAD) return;
-    this.preparations.delete(next[0]);
-    next[1]();
+    if (this.requests.length - this.preparations.length >= CHECKS_AHEAD) return;
+    this.preparations.shift()?.prepare();
   }
 
   private finish(job: Job, sent: void | Promise<void>): void {
@@ -215,12 +213,6 @@ export class Client {
     this.keptBytes += bytes;
     this.clients.spend(bytes);
   }
-}
-
-function shift<T>(queue: Set<T>): T | undefined {
-  const [first] = queue;
-  queue.delete(first);
-  return first;
 }
 
 export class Clients {

@@ -26,12 +26,19 @@ const ERRORS = {
   unconfirmed: [4006, "Not confirmed"],
 } as const;
 
-export class RpcError extends Error {
+/** An answer, and no failure of the node. An Error's trace would cost more than the rest of a refusal. */
+export class RpcError {
   constructor(
     readonly kind: keyof typeof ERRORS,
     private readonly data?: string | object,
-  ) {
-    super(ERRORS[kind][1]);
+  ) {}
+
+  get message(): string {
+    return ERRORS[this.kind][1];
+  }
+
+  toString(): string {
+    return this.message;
   }
 
   toJSON() {
