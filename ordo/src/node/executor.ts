@@ -49,11 +49,9 @@ export class Executor {
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
-  private readonly rehearsal: Rehearsal;
+  private rehearsal?: Rehearsal;
 
-  constructor(private readonly node: Host) {
-    this.rehearsal = new Rehearsal(node);
-  }
+  constructor(private readonly node: Host) {}
 
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {
@@ -86,7 +84,7 @@ export class Executor {
     if (this.isWarmingDue) this.run(this.warmUp());
     // Some of this work is for nothing, and only a validator's wait delays others.
     else if (consensus.signers.length > 0 && !this.isBlockOnItsWay) {
-      void this.rehearsal.goOn(tree.head.header);
+      void (this.rehearsal ??= new Rehearsal(this.node)).goOn(tree.head.header);
     }
   }
 
