@@ -32,7 +32,8 @@ function start() {
 
 test("large blocks that are slow for three U are held near the pace, and then grow back", () => {
   const pass = start();
-  for (const delayMillis of [999, 999, 999, 1000, 1000]) assert.equal(pass(2000, delayMillis), Infinity);
+  for (const delayMillis of [999, 999, 999, 1000, 1000])
+    assert.equal(pass(2000, delayMillis), Infinity);
   const delays = [1000, 500, 1000, 500, 500, 500, 500];
   assert.deepEqual(
     delays.map((it) => pass(2000, it)),

@@ -42,7 +42,9 @@ export class BlockLimit {
     if (signers.length === 0) return;
     const { slot, rank } = headers.at(-1)!;
     const isRecent = (block: { slot: number }) => block.slot > slot - this.paceSlots;
-    const added = headers.filter(isRecent).map((it) => ({ slot: it.slot, count: this.countIn(it) }));
+    const added = headers
+      .filter(isRecent)
+      .map((it) => ({ slot: it.slot, count: this.countIn(it) }));
     this.recent = [...this.recent.filter(isRecent), ...added];
     // Its turn is no longer known. That was its rank, unless so late a window never opens.
     const turn = rank * slots.width < slots.millis ? rank : 0;

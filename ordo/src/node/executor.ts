@@ -230,7 +230,9 @@ export class Executor {
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
-    const most = mayFill ? Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most)) : 0;
+    const most = mayFill
+      ? Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most))
+      : 0;
     const order = { parent: parent.header, slot, author: signer.key, draw: this.draws.get(duty) };
     const builder = new Builder(chain.executing, order);
     await builder.fill(pool, most, this.fillingMillis);
