@@ -35,8 +35,6 @@ export async function askForWhatWalletsMiss(
   await find("author-not-found", "a block's author by Subsquid", () =>
     authorBySubsquid(node, number),
   );
-  await find("wallets-miss-calls", "`remark`", () => api.tx.system?.remark);
-  await find("wallets-miss-calls", "the total issuance", () => api.query.balances?.totalIssuance);
   await find("wallets-miss-calls", "`system_peers`", () => api.rpc.system.peers);
-  await find("wallets-miss-calls", "`system_dryRun`", () => api.rpc.system.dryRun);
+  await find("wallets-miss-calls", "`system_dryRun` in Ordo", () => api.rpc.system.dryRun);
 }

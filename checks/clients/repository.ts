@@ -20,9 +20,15 @@ export function launcher(command: Client | "lab" | "check-history"): string {
 /** The version that runtime/ builds. The next is the same under that number, and the earlier are stored. */
 export const CURRENT_VERSION = 6;
 
+/** From the current version on, it is the edition for tests. */
 export function program(version: number, checkout = ROOT): Hex {
-  const name = ["tessera", "tessera-next"][version - CURRENT_VERSION] ?? `tessera-v${version}`;
+  const name = ["tessera-test", "tessera-next"][version - CURRENT_VERSION] ?? `tessera-v${version}`;
   return u8aToHex(readFileSync(`${checkout}runtime/build/${name}.wasm`));
+}
+
+/** What real chains get. */
+export function shippedProgram(): Hex {
+  return u8aToHex(readFileSync(`${ROOT}runtime/build/tessera.wasm`));
 }
 
 /** A file of a library, which that need not export. */

@@ -7,7 +7,7 @@ import type { Call, RuntimeVersion } from "@polkadot/types/interfaces";
 import { unwrapStorageType } from "@polkadot/types/util";
 import { compactStripLength, hexToU8a, isHex, u8aToHex } from "@polkadot/util";
 import { blake2AsHex, cryptoWaitReady } from "@polkadot/util-crypto";
-import { type Hex, program } from "./repository.js";
+import { CURRENT_VERSION, type Hex, program } from "./repository.js";
 
 await cryptoWaitReady();
 
@@ -41,7 +41,7 @@ function withKey(name: string, type: "ed25519" | "sr25519" | "ecdsa"): Person {
 }
 
 const registry = new TypeRegistry();
-const module = new WebAssembly.Module(new Uint8Array(hexToU8a(program(1))));
+const module = new WebAssembly.Module(new Uint8Array(hexToU8a(program(CURRENT_VERSION))));
 const [section] = WebAssembly.Module.customSections(module, "tessera_metadata");
 const metadata = new Metadata(registry, new Uint8Array(section));
 registry.setMetadata(metadata);

@@ -68,6 +68,7 @@ export interface Params {
   ranks: number;
   maxTransactions: number;
   maxBodyBytes: number;
+  beginFuel: number;
   admitFuel: number;
   blockFuel: number;
 }
@@ -210,12 +211,12 @@ export function readParams(cursor: Cursor): Params {
     ranks,
     maxTransactions,
     maxBodyBytes,
-    ,
+    beginFuel,
     admitFuel,
     ,
     blockFuel,
   ] = [8, 4, 1, 4, 4, 8, 8, 8, 8].map((size) => cursor.number(size));
-  return { genesisMillis, slotMillis, ranks, maxTransactions, maxBodyBytes, admitFuel, blockFuel };
+  return { genesisMillis, slotMillis, ranks, maxTransactions, maxBodyBytes, beginFuel, admitFuel, blockFuel };
 }
 
 export function readGenesis(file: Cursor): Genesis {

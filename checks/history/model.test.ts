@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { type Genesis, makeGenesis } from "../clients/genesis.js";
+import { CODE, type Genesis, makeGenesis } from "../clients/genesis.js";
 import { Random } from "../clients/random.js";
 import {
   elections,
@@ -12,7 +12,7 @@ import {
   stakerOf,
   twoSeals,
 } from "../clients/stake.js";
-import { program } from "../clients/repository.js";
+import { program, shippedProgram } from "../clients/repository.js";
 import { programWith } from "../clients/small-program.js";
 import { RICH, STAKE } from "../clients/traffic.js";
 import { account, person, soleCouncillor, stored, tx, valueOf, Wallet } from "../clients/wallet.js";
@@ -22,10 +22,12 @@ import type { Audit } from "./ledger/audit.js";
 import { EVENTS, Failure } from "./ledger/events.js";
 import { model } from "./ledger/model.js";
 import { Key } from "./ledger/state.js";
+import { Skimmer } from "./ledger/skim.js";
 import { Trie } from "./ledger/trie.js";
 import { noLines } from "./record.js";
 import { Cursor, type Hex, unhex } from "./scale.js";
 import { Builder, reseal, type StoryBlock, transactionHash } from "./stories/blocks.js";
+import { Payers, senders } from "./stories/payers.js";
 import { KEYS, Politics, type Temper } from "./stories/politics.js";
 
 const BLOCKS = 130;
@@ -57,6 +59,7 @@ function replay(genesis: Genesis, blocks: StoryBlock[], offered: Hex[][] = []): 
   const decoded = Cursor.decode(unhex(genesis.file), readGenesis)!;
   const chain = new Chain(decoded, { ...noLines(), block: blocks.map(({ line }) => line) });
   let trie = decoded.pairs.reduce((trie, [key, value]) => trie.with(key, value), new Trie());
+  const skimmer = new Skimmer(trie, genesis.hash);
   for (const [index, { hash, number, transactions }] of blocks.entries()) {
     const block = chain.get(hash)!;
     let taken = 0;
@@ -81,14 +84,56 @@ function replay(genesis: Genesis, blocks: StoryBlock[], offered: Hex[][] = []): 
     assert.deepEqual(result.audit!.discrepancies, []);
     audits.push(result.audit!);
     trie = result.trie;
+    assert.ok(skimmer.pass(block));
   }
+  assert.deepEqual(skimmer.state().get(Key.TotalIssuance), trie.get(Key.TotalIssuance));
   return audits;
 }
 
+/** The events and errors of the calls that came with version 6. */
+const OF_PAYERS: string[] = [
+  ...Object.keys(EVENTS).filter((name) => /^Re(marked|ferenced)|^Item|Interrupted|Errors|Multisig|Dispatched/.test(name)),
+  ...Object.values(Failure).filter((error) => error >= Failure.MinimumThreshold),
+];
+
+test("the model follows random batches, multisig and sponsored calls, and a census after an upgrade", async () => {
+  const unseen = new Set([...OF_PAYERS, "DustLost", "a census", "a total"]);
+  const own = new Builder(KEYS, [Key.Census, Key.TotalIssuance], "kestrel");
+  after(() => own.target.close());
+  for (let run = 0; run < 2 * ROUNDS; run++) {
+    const random = new Random(`payers ${run}`);
+    const bystanders = Array.from({ length: 60 }, () => account(random.bytes(32), STAKE));
+    const genesis = await makeGenesis(
+      KEYS.slice(0, 2),
+      [[CODE, program(5)], soleCouncillor(senders[0]), ...bystanders, ...senders.map(({ id }) => account(id, RICH))],
+      // So that a block counts 25 accounts.
+      { genesisMillis: 0, slotMillis: 6000, beginFuel: 10_000_000 },
+    );
+    await own.init(genesis);
+    const [wallet, payers] = [new Wallet(genesis.hash), new Payers(random, genesis.hash)];
+    const upgrade = wallet.sign(senders[0], tx.upgrade.schedule(shippedProgram(), 2));
+    const blocks = [await own.build(genesis.hash, 1, [upgrade])];
+    for (let number = 2; number <= 60; number++) {
+      const transactions = Array.from({ length: number === 2 ? 0 : 8 }, () => {
+        const sender = random.pick(senders);
+        return wallet.sign(sender, payers.nextCall(sender, number));
+      });
+      const block = await own.build(blocks.at(-1)!.hash, number, transactions);
+      blocks.push(block);
+      for (const { event } of valueOf("system.events", block.line.events)) {
+        unseen.delete(event.method === "ExtrinsicFailed" ? event.data[0].toHex() : event.method);
+      }
+      if (block.values[0]) unseen.delete("a census");
+      if (block.values[1]) unseen.delete("a total");
+    }
+    replay(genesis, blocks);
+  }
+  assert.deepEqual([...unseen], []);
+});
+
 test("the model follows random stakers, offenders, councillors and crowds", async () => {
   const unseen = new Set([
-    ...Object.keys(EVENTS),
-    ...Object.values(Failure),
+    ...[...Object.keys(EVENTS), ...Object.values(Failure)].filter((one) => !OF_PAYERS.includes(one)),
     "a price",
     "a discount",
     "a stall",

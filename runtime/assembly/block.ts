@@ -160,7 +160,7 @@ class Receipts {
     const fee = load<u64>(note, FEE_OFFSET);
     const tip = load<u64>(note, TIP_OFFSET);
     const event = this.records.open(index).indices(Event.TransactionFeePaid);
-    event.accountId(note).u64(fee).u64(0).u64(tip).u64(0);
+    event.accountId(note).u128(fee, 0).u128(tip, 0);
     const census = this.records.issuance.census;
     if (census) census.debit(note, Amount.of(fee));
     this.fees.increase(fee);

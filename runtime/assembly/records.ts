@@ -46,7 +46,10 @@ export class EventRecords {
     this.closeLast();
     this.count++;
     if (transaction == FINALIZATION) return this.page.u8(PHASE_FINALIZATION);
-    return this.page.u8(PHASE_APPLY).u32(transaction);
+    const phase = this.page.reserve(1 + sizeof<u32>());
+    store<u8>(phase, PHASE_APPLY);
+    store<u32>(phase, transaction, 1);
+    return this.page;
   }
 
   /** Records each event in the result of `Events.finish`. */

@@ -18,7 +18,7 @@ const HASHED_SIZE: u32 = SHORT_HASH_SIZE + ACCOUNT_ID_SIZE;
 // @ts-ignore: the compiler's own decorator, which here turns the bytes around before the program runs.
 @inline
 function named(key: Writer, first: u64, second: u64): Writer {
-  return key.u64(bswap<u64>(first)).u64(bswap<u64>(second));
+  return key.u128(bswap<u64>(first), bswap<u64>(second));
 }
 
 function system(suffixSize: u32 = 0): Writer {
@@ -47,7 +47,7 @@ function upgrade(suffixSize: u32 = 0): Writer {
 
 function hashed(key: Writer, id: AccountId): Span {
   const hash = blake2_128(span(id, ACCOUNT_ID_SIZE));
-  return key.raw(span(hash, SHORT_HASH_SIZE)).accountId(id).written();
+  return key.u128(load<u64>(hash), load<u64>(hash, 8)).accountId(id).written();
 }
 
 function accountsKey(suffixSize: u32): Writer {

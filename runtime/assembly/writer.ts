@@ -26,7 +26,8 @@ export class Writer {
 
   /** A pallet's index and one of its own, as one constant that reads in byte order. */
   indices(pair: u32): Writer {
-    return this.u8(pair >> 8).u8(pair);
+    store<u16>(this.reserve(2), ((pair & 0xff) << 8) | (pair >> 8));
+    return this;
   }
 
   u32(value: u32): Writer {
@@ -39,8 +40,15 @@ export class Writer {
     return this;
   }
 
+  u128(low: u64, high: u64): Writer {
+    const at = this.reserve(16);
+    store<u64>(at, low);
+    store<u64>(at, high, 8);
+    return this;
+  }
+
   amount(value: Amount): Writer {
-    return this.u64(value.low).u64(value.high);
+    return this.u128(value.low, value.high);
   }
 
   /** A `Compact` below 2^30. */
@@ -61,7 +69,12 @@ export class Writer {
   }
 
   accountId(id: AccountId): Writer {
-    return this.raw(span(id, ACCOUNT_ID_SIZE));
+    const at = this.reserve(ACCOUNT_ID_SIZE);
+    store<u64>(at, load<u64>(id));
+    store<u64>(at, load<u64>(id, 8), 8);
+    store<u64>(at, load<u64>(id, 16), 16);
+    store<u64>(at, load<u64>(id, 24), 24);
+    return this;
   }
 
   raw(bytes: Span): Writer {

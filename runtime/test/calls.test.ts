@@ -172,10 +172,10 @@ test("the events of the largest block of transfers go on in further pages, for o
   );
   assert.equal(
     counts.reduce((sum, count) => sum + count),
-    3 * 65_535 + 4,
+    3 * 65_535 + 5,
   );
   assert.equal(
-    chain.read("system.moreEvents", more).at(-5).phase.asApplyExtrinsic.toNumber(),
+    chain.read("system.moreEvents", more).at(-6).phase.asApplyExtrinsic.toNumber(),
     65_534,
   );
 
@@ -191,7 +191,7 @@ function receiptWith(chain: Chain, lengths: number[]): Uint8Array {
   return u8aConcat(chain.ask("admit", transaction).subarray(9), [0], output, u64(0), u64(0));
 }
 
-test("a page of events ends with the transaction that takes it to 4,080 KiB", () => {
+test("a page of events ends with the transaction that takes it to 3,968 KiB", () => {
   const chain = new Chain(alice);
   const lengthOfFirstPage = (receipts: Uint8Array[]): number => {
     chain.endWith(receipts);
@@ -200,20 +200,20 @@ test("a page of events ends with the transaction that takes it to 4,080 KiB", ()
   const usual = receiptWith(chain, [100]);
   const size = lengthOfFirstPage([usual, usual]) - lengthOfFirstPage([usual]);
   // The size counts four bytes for the number of records, and not the last record's topics.
-  const room = 4080 * 1024 - 4 + 1;
+  const room = 3968 * 1024 - 4 + 1;
   const [count, rest] = [Math.floor(room / size), room % size];
   const withLonger = (longer: number) =>
     Array(count)
       .fill(usual)
       .fill(receiptWith(chain, [101]), 0, longer);
 
-  assert.equal(lengthOfFirstPage([...withLonger(rest), usual]), 4080 * 1024 + 1);
-  assert.equal(lengthOfFirstPage([...withLonger(rest - 1), usual]), 4080 * 1024 + size);
+  assert.equal(lengthOfFirstPage([...withLonger(rest), usual]), 3968 * 1024 + 1);
+  assert.equal(lengthOfFirstPage([...withLonger(rest - 1), usual]), 3968 * 1024 + size);
 });
 
 test("events that outgrow their buffer trap, and overwrite nothing", () => {
   const chain = new Chain(alice);
-  const receipt = receiptWith(chain, Array(10_000).fill(0));
+  const receipt = receiptWith(chain, Array(20_000).fill(255));
   assert.throws(() => chain.endWith([receipt]), /unreachable/);
 });
 
@@ -270,10 +270,10 @@ test("an account that a batch has just emptied can put nothing, and stays gone i
   assert.equal(chain.free(bob), undefined);
 });
 
-test("a page of events ends at 4,080 KiB, and a second page goes with the next block", () => {
+test("a page of events ends at 3,968 KiB, and a second page goes with the next block", () => {
   const chain = new Chain(alice, bob);
   chain.endWithCopies(chain.sign(alice, chain.tx.balances.transferKeepAlive(bob.id, MIN)), 30_000);
-  assert.equal(chain.state.get(chain.key("system.events"))!.length >> 10, 4080);
+  assert.equal(chain.state.get(chain.key("system.events"))!.length >> 10, 3968);
   assert.equal(chain.read("system.eventPages").toNumber(), 1);
 
   chain.block();

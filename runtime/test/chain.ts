@@ -71,6 +71,12 @@ export interface SignOptions {
   era?: { current: number; period: number };
 }
 
+export interface Terms {
+  nonce?: number;
+  lastBlock?: number;
+  genesis?: Uint8Array;
+}
+
 export class Chain {
   state: State = new Map();
   number = 0;
@@ -106,6 +112,11 @@ export class Chain {
 
   fund(person: Signer, free: bigint): void {
     this.write("system.account", { providers: 1, data: { free } }, person.id);
+  }
+
+  constant(name: string): any {
+    const [pallet, item] = name.split(".");
+    return this.api.consts[pallet][item];
   }
 
   /** The hex key of an item such as `system.account`. */
@@ -214,6 +225,24 @@ export class Chain {
     return output;
   }
 
+  /** All the money in all accounts. */
+  money(): bigint {
+    const prefix = this.key("system.account", alice.id).slice(0, 66);
+    return [...this.state]
+      .filter(([key]) => key.startsWith(prefix))
+      .flatMap(([, info]) => [info.subarray(16, 32), info.subarray(32, 48)])
+      .reduce((sum, amount) => sum + u8aToBigInt(amount), 0n);
+  }
+
+  /** A call of the signer's that only this sponsor can send. */
+  sponsored(signer: Signer, sponsor: Signer, call: Call, terms: Terms = {}): Call {
+    const nonce = terms.nonce ?? this.read("metaTx.nonces", signer.id)?.next.toNumber() ?? 0;
+    const { lastBlock = 2 ** 32 - 1, genesis = hashOf(0) } = terms;
+    const covered = blake2AsU8a(u8aConcat(signer.id, u32(nonce), u32(lastBlock), call.toU8a()));
+    const signature = signer.sign(u8aConcat("tessera/sponsored", genesis, sponsor.id, covered));
+    return this.tx.metaTx.dispatch({ signature, signer: signer.id, nonce, lastBlock, call });
+  }
+
   /** A transaction with no sender. */
   unsigned(method: Call): Uint8Array {
     return compactAddLength(u8aConcat([4], method.toU8a()));
@@ -250,6 +279,7 @@ export class Chain {
         keeps: ([first]) => first === 0,
         meter: this.dispatchMeter,
       });
+      if (output.length > 4096) throw new Error("a node would abort this dispatch (spec X4)");
       outcome = output[0];
     } catch (error) {
       if (!(error instanceof RangeError)) throw error;
@@ -277,7 +307,7 @@ export class Chain {
     return this.registry.createType(type, value);
   }
 
-  private loadCode(): void {
+  loadCode(): void {
     this.module = compile(this.state.get(CODE)!);
     this.api = expandMetadata(this.registry, this.metadata("tessera_metadata", this.registry));
   }

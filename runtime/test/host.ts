@@ -36,6 +36,11 @@ export const NEXT = VERSION + 1;
 
 const FILES: Record<number, string> = { [LATEST]: "tessera-test", [NEXT]: "tessera-next" };
 
+/** What real chains get. The others from the latest on are editions for tests. */
+export function shipped(): Uint8Array<ArrayBuffer> {
+  return new Uint8Array(readFileSync(new URL("../../build/tessera.wasm", import.meta.url)));
+}
+
 /** Mutation testing names a file to test in place of the latest. */
 export function program(version: number): Uint8Array<ArrayBuffer> {
   const name = FILES[version] ?? `tessera-v${version}`;

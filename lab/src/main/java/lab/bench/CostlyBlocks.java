@@ -71,6 +71,9 @@ final class CostlyBlocks {
     List<Transaction> after(Header parent);
   }
 
+  /** The most that every version of the program takes, so that versions can be compared. */
+  private static final int BATCH = 16;
+
   private static final int FULL = 2000;
   private static final int TRANSFER_BATCHES = 400;
   private static final int MASKING_BYTES = 20 << 16;
@@ -127,13 +130,13 @@ final class CostlyBlocks {
             parent, times(TRANSFER_BATCHES, _ -> new Order(sender, batch(this::transfer))));
       }
       case RELAYED_BATCHES ->
-          maker.sign(parent, relay(TRANSFER_BATCHES, Call.MAX_BATCH - 1, this::transfer));
+          maker.sign(parent, relay(TRANSFER_BATCHES, BATCH - 1, this::transfer));
       case RELAYED_PAIRS -> maker.sign(parent, relay(FULL, 1, this::transfer));
       case MASKED_BATCHES -> fromAnyUsers(parent, TRANSFER_BATCHES, this::maskedBatch);
       case DUST_BATCHES ->
           fromAnyUsers(parent, TRANSFER_BATCHES, () -> batch(() -> dustFor(parent)));
       case RELAYED_DUST_BATCHES ->
-          maker.sign(parent, relay(TRANSFER_BATCHES, Call.MAX_BATCH - 1, () -> dustFor(parent)));
+          maker.sign(parent, relay(TRANSFER_BATCHES, BATCH - 1, () -> dustFor(parent)));
       case PUT_BATCHES ->
           fromAnyUsers(parent, 900, () -> batch(() -> new Call.Put(bytes(8), bytes(33))));
       case CLEAR_BATCHES ->
@@ -147,7 +150,7 @@ final class CostlyBlocks {
           fromAnyUsers(parent, 250, () -> new Call.Compute(0, 0, 0, 1 << 24, 10_000_000));
       case ODD_SIGNATURES -> oddlySigned(parent);
       case DEEP_PUTS ->
-          maker.sign(parent, times(Math.ceilDiv(combs, Call.MAX_BATCH), this::deepPuts));
+          maker.sign(parent, times(Math.ceilDiv(combs, BATCH), this::deepPuts));
     };
   }
 
@@ -166,7 +169,7 @@ final class CostlyBlocks {
 
   private Call maskedBatch() {
     Call growth = new Call.Compute(0, 0, 0, MASKING_BYTES, 1_000_000);
-    return new Call.Batch(times(Call.MAX_BATCH, i -> i == 0 ? growth : transfer()));
+    return new Call.Batch(times(BATCH, i -> i == 0 ? growth : transfer()));
   }
 
   private List<Transaction> oddlySigned(Header parent) {
@@ -177,33 +180,33 @@ final class CostlyBlocks {
 
   private List<Order> growComb(int comb) {
     return times(
-        TEETH / Call.MAX_BATCH,
+        TEETH / BATCH,
         part -> {
           List<Call> puts =
               times(
-                  Call.MAX_BATCH,
-                  i -> new Call.Put(tooth(comb, part * Call.MAX_BATCH + i), new byte[0]));
+                  BATCH,
+                  i -> new Call.Put(tooth(comb, part * BATCH + i), new byte[0]));
           return new Order(ownerOf(comb), new Call.Batch(puts));
         });
   }
 
   /** One batch, to the tips of the combs that share an owner. */
   private Order deepPuts(int batch) {
-    int first = batch * Call.MAX_BATCH;
+    int first = batch * BATCH;
     List<Call> puts =
         times(
-            Math.min(Call.MAX_BATCH, combs - first),
+            Math.min(BATCH, combs - first),
             i -> new Call.Put(tooth(first + i, TEETH - 1), bytes(4)));
     return new Order(ownerOf(first), new Call.Batch(puts));
   }
 
   private Payer ownerOf(int comb) {
-    return users.payer(comb / Call.MAX_BATCH % users.count());
+    return users.payer(comb / BATCH % users.count());
   }
 
   private static byte[] tooth(int comb, int index) {
     byte[] key = new byte[TOOTH_BYTES];
-    key[0] = (byte) (comb % Call.MAX_BATCH);
+    key[0] = (byte) (comb % BATCH);
     key[1 + index / 2] = (byte) (index % 2 == 0 ? 0x10 : 0x01);
     return key;
   }
@@ -231,7 +234,7 @@ final class CostlyBlocks {
   }
 
   private static Call batch(Supplier<Call> call) {
-    return new Call.Batch(times(Call.MAX_BATCH, _ -> call.get()));
+    return new Call.Batch(times(BATCH, _ -> call.get()));
   }
 
   private static <T> List<T> times(int count, IntFunction<T> make) {

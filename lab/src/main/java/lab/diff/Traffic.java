@@ -15,6 +15,8 @@ import kestrel.wallet.Amounts;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
 import kestrel.wallet.Era;
+import kestrel.wallet.LastBlock;
+import kestrel.wallet.StorageItem;
 import lab.Dice;
 import lab.ledger.Genesis;
 import lab.ledger.OddSigners;
@@ -27,10 +29,10 @@ import lab.ledger.Weighted;
 final class Traffic {
   static final String EVERYDAY = "everyday";
 
-  /** A run of this program at these depths fills the stack (P10) exactly. */
-  private static final int FULL_DEPTH = 399;
+  /** A run of the current program at these depths fills the stack (P10) exactly. */
+  private static final int FULL_DEPTH = 391;
 
-  private static final int FULL_WIDE_DEPTH = 10;
+  private static final int FULL_WIDE_DEPTH = 15;
   private static final int MAX_MEMORY = 1 << 24;
   private static final long AMPLE_FUEL = 9_000_000;
   private static final int BLOCKS_AWAY = 7 * Cast.EPOCH_BLOCKS;
@@ -46,6 +48,7 @@ final class Traffic {
   private final TrafficMix mix;
   private final OddPairs pairs;
   private final Noise noise;
+  private final Wrappers wrappers;
   private final Weighted<Consumer<Offer>> edges;
 
   Traffic(Chain chain, Cast cast, double skew, Dice dice) {
@@ -57,6 +60,7 @@ final class Traffic {
         new TrafficMix(cast.users, cast.seed(), chain.genesis().hash(), shape, dice.nextLong());
     this.pairs = new OddPairs(dice, Call.MAX_KEY_BYTES);
     this.noise = new Noise(dice);
+    this.wrappers = new Wrappers(chain, cast, dice, this::user, mix::nextCall);
     this.edges =
         new Weighted<Consumer<Offer>>()
             .or(30, this::hoard)
@@ -72,6 +76,7 @@ final class Traffic {
             .or(5, offer -> offer.add("ECDSA", dice.oneOf(cast.ecdsaSigners), mix.nextCall()))
             .or(4, this::storeOnCredit)
             .or(5, this::mortal)
+            .or(30, this::wrap)
             .or(10, offer -> noise.add(offer, user(), mix.nextCall()));
   }
 
@@ -93,6 +98,20 @@ final class Traffic {
 
   Sender user() {
     return cast.user(mix.nextSender());
+  }
+
+  private void wrap(Offer offer) {
+    if (!runsFirstProgram(offer)) {
+      wrappers.add(offer);
+    }
+  }
+
+  /** It is one block late after an upgrade, which only leaves some candidates out. */
+  private boolean runsFirstProgram(Offer offer) {
+    return chain
+        .read(offer.branch(), StorageItem.LAST_BLOCK.key())
+        .filter(last -> LastBlock.decode(last).programVersion() == 1)
+        .isPresent();
   }
 
   private void hoard(Offer offer) {
@@ -179,6 +198,9 @@ final class Traffic {
 
   /** Trading 21 narrow frames for 20 wide ones adds one unit, and the other way takes it off. */
   private void strainStack(Offer offer) {
+    if (runsFirstProgram(offer)) {
+      return;
+    }
     int over = dice.nextInt(2);
     Call call =
         new Call.Compute(0, FULL_DEPTH - 21 * over, FULL_WIDE_DEPTH + 20 * over, 0, AMPLE_FUEL);
@@ -199,7 +221,7 @@ final class Traffic {
 
   /** Half of these fail or abort midway, so that their writes must be undone under later reads. */
   private void oddBatch(Offer offer) {
-    int size = dice.oneOf(0, 1, 3, 6, Call.MAX_BATCH - 1);
+    int size = dice.oneOf(0, 1, 3, 6, 15);
     Supplier<Call> part = this::storageCall;
     List<Call> calls = new ArrayList<>(Stream.generate(part).limit(size).toList());
     switch (dice.nextInt(4)) {

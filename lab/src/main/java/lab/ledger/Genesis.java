@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.cli.genesis.Council;
 import kestrel.cli.genesis.FirstState;
+import kestrel.cli.genesis.TotalIssuance;
 import kestrel.crypto.Key;
 import kestrel.node.Launch;
 import kestrel.protocol.block.ChainParams;
@@ -178,7 +179,7 @@ public final class Genesis {
             new KeyOrder(accounts, PREFIX_BYTES, i -> StorageItem.account(holder(i))),
             1,
             this::balance);
-    return new Overlaid(chosen.pairs().iterator(), new Overlaid(storage, balances));
+    return new TotalIssuance(new Overlaid(chosen.pairs().iterator(), new Overlaid(storage, balances)));
   }
 
   private Key holder(int index) {

@@ -86,7 +86,7 @@ public final class GenesisCommand implements Callable<Integer> {
   @Option(
       names = "--program",
       paramLabel = "FILE",
-      description = "The program to begin on. Default: runtime/build/tessera.wasm.")
+      description = "The program to begin on. Default: runtime/build/tessera-test.wasm.")
   private @Nullable Path program;
 
   @Option(

@@ -8,8 +8,8 @@ import lab.Repository;
 
 /** The on-chain programs that the lab runs. */
 public enum Program {
-  /** Every chain of the lab begins on this. */
-  CURRENT("tessera.wasm", "tessera-v1.wasm", 150_000_000, 200_000, 120),
+  /** Every chain of the lab begins on this: the shipped program, with {@code compute.run} added. */
+  CURRENT("tessera-test.wasm", "tessera-v1.wasm", 150_000_000, 200_000, 120),
 
   /** The same under the next version, on which to try an upgrade. */
   NEXT("tessera-next.wasm", "tessera-v2.wasm", 150_000_000, 200_000, 120),
@@ -44,8 +44,12 @@ public enum Program {
 
   /** As another checkout has built it. */
   public byte[] codeIn(Path checkout) {
-    boolean hasOneSource = Files.isDirectory(checkout.resolve("runtime", "released"));
-    return read(checkout.resolve("runtime", "build", hasOneSource ? file : earlierFile));
+    Path build = checkout.resolve("runtime", "build");
+    if (!Files.isDirectory(checkout.resolve("runtime", "released"))) {
+      return read(build.resolve(earlierFile));
+    }
+    // Until tests had an edition of their own, the shipped program served them.
+    return read(build.resolve(Files.exists(build.resolve(file)) ? file : "tessera.wasm"));
   }
 
   /** What admission takes from the sender of a transaction of this length, at the base price. */

@@ -7,6 +7,7 @@ import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.execution.BlockExecutor;
 import kestrel.execution.RuntimeVersion;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleReader;
@@ -29,6 +30,13 @@ record ProgramMethods(ChainView view, BlockImporter importer, PoolMethods pool) 
 
   void addTo(Methods methods) {
     methods.add("state_call", this::call);
+    methods.add("system_dryRun", this::dryRun);
+  }
+
+  private Object dryRun(Arguments arguments) {
+    byte[] transaction = arguments.bytes(0);
+    Hash block = arguments.optionalHash(1);
+    return Hex.encode(view.at(block, at -> answer(at, BlockExecutor.DRY_RUN, transaction)));
   }
 
   private Object call(Arguments arguments) {

@@ -11,6 +11,7 @@ public record AccountState(long nonce, BigInteger free, BigInteger reserved) imp
   private static final byte[] COUNTS = new ScaleWriter().u32(0).u32(1).u32(0).toBytes();
 
   private static final byte[] UNUSED = new byte[32];
+  private static final int BYTES = 80;
 
   public static AccountState funded(long free, long reserved) {
     return new AccountState(0, BigInteger.valueOf(free), BigInteger.valueOf(reserved));
@@ -18,6 +19,16 @@ public record AccountState(long nonce, BigInteger free, BigInteger reserved) imp
 
   public static AccountState decode(byte[] bytes) {
     return ScaleReader.decode(bytes, AccountState::read);
+  }
+
+  /** All the money in a stored value, as the program counts it. A value of another size has none. */
+  public static BigInteger balanceIn(byte[] value) {
+    if (value.length != BYTES) {
+      return BigInteger.ZERO;
+    }
+    ScaleReader in = new ScaleReader(value);
+    in.skip(Integer.BYTES + COUNTS.length);
+    return Amounts.readU128(in).add(Amounts.readU128(in));
   }
 
   private static AccountState read(ScaleReader in) {

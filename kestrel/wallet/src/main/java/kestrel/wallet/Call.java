@@ -5,16 +5,18 @@ import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
+import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleWriter;
 
 /** What a transaction asks of the program. Bounds are not checked, so that tests can cross them. */
-public sealed interface Call extends Encodable {
+public interface Call extends Encodable {
   int MAX_KEY_BYTES = 446;
   int MAX_VALUE_BYTES = 65_536;
   int MAX_CLEARED = 64;
-  int MAX_BATCH = 16;
+  int MAX_BATCH = 256;
+  int MAX_REMARK_BYTES = 65_536;
 
   /** The fuel that it pays for, whatever it uses. */
   long weight();
@@ -85,7 +87,20 @@ public sealed interface Call extends Encodable {
     }
   }
 
-  /** Loops, recurses through narrow and wide frames, then allocates up to {@code memory}. */
+  /** Directly after a transfer in a batch, one of up to 64 bytes is that payment's reference. */
+  record Remark(byte[] text, boolean withEvent) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(0).u8(withEvent ? 7 : 0).bytes(text);
+    }
+
+    @Override
+    public long weight() {
+      return 200_000 + 10L * text.length;
+    }
+  }
+
+  /** Loops, recurses through narrow and wide frames, then allocates up to {@code memory}. Only the program for tests has it. */
   record Compute(long loops, int depth, int wideDepth, long memory, long limit) implements Call {
     @Override
     public void write(ScaleWriter out) {
@@ -112,6 +127,45 @@ public sealed interface Call extends Encodable {
     @Override
     public long weight() {
       return 100_000 + calls.stream().mapToLong(Call::weight).sum();
+    }
+  }
+
+  /** Transfers and remarks, each with its own outcome. Unless {@code forced}, a failure is the last. */
+  record Payments(List<Call> calls, boolean forced) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(5).u8(forced ? 4 : 0).list(calls, ScaleWriter::put);
+    }
+
+    @Override
+    public long weight() {
+      return new Batch(calls).weight();
+    }
+  }
+
+  /** What an account signs, to have a call of its own sent by a sponsor. */
+  record Consented(Key signer, long nonce, long lastBlock, Call call) implements Encodable {
+    @Override
+    public void write(ScaleWriter out) {
+      out.key(signer).u32(nonce).u32(lastBlock).put(call);
+    }
+
+    public byte[] message(Hash genesis, Key sponsor) {
+      ScaleWriter out = new ScaleWriter().ascii("tessera/sponsored").hash(genesis).key(sponsor);
+      return out.hash(Hash.of(encode())).toBytes();
+    }
+  }
+
+  /** Runs another account's call, at the sender's cost. */
+  record Sponsored(SignatureScheme scheme, byte[] signature, Consented consented) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(12).u8(0).u8(scheme.ordinal()).raw(signature).put(consented);
+    }
+
+    @Override
+    public long weight() {
+      return 500_000 + consented.call().weight();
     }
   }
 

@@ -21,6 +21,19 @@ public enum CallError {
   NOT_NEWER(0x0703, "the program's spec_version is not above the running one's"),
   NO_METADATA(0x0704, "the program has no metadata, which clients need"),
   NOT_SCHEDULED(0x0705, "no upgrade was scheduled by then: it may have come into force"),
+  MINIMUM_THRESHOLD(0x0b00, "a multisig's threshold must be at least 2"),
+  ALREADY_APPROVED(0x0b01, "the sender has approved already, or no more approvals are needed"),
+  TOO_FEW_SIGNATORIES(0x0b03, "the multisig has too few signatories for its threshold"),
+  SIGNATORIES_OUT_OF_ORDER(0x0b05, "the other signatories must differ, and ascend"),
+  SENDER_IN_SIGNATORIES(0x0b06, "the sender is listed among the other signatories"),
+  NOT_FOUND(0x0b07, "the multisig has no such open operation"),
+  NOT_OWNER(0x0b08, "only whoever opened the operation may cancel it"),
+  NO_TIMEPOINT(0x0b09, "the operation is open, so an approval must say when it was opened"),
+  WRONG_TIMEPOINT(0x0b0a, "the operation was opened in another block"),
+  UNEXPECTED_TIMEPOINT(0x0b0b, "the operation is not open: it may have run, or been cancelled"),
+  FUTURE(0x0c01, "the sponsored call's nonce is ahead of its signer's"),
+  STALE(0x0c02, "the sponsored call's nonce has been used"),
+  EXPIRED(0x0c03, "the sponsored call's last block has passed"),
   UNKNOWN(-1, "the program gave an error that this version does not know");
 
   private final int index;

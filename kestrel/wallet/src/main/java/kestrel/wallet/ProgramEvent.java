@@ -20,16 +20,22 @@ public record ProgramEvent(int transaction, Kind kind, byte[] fields) {
     CODE_UPDATED(0x0002, 0),
     NEW_ACCOUNT(0x0003, 32),
     KILLED_ACCOUNT(0x0004, 32),
+    REMARKED(0x0005, 64),
     DUST_LOST(0x0101, 48),
     TRANSFER(0x0102, 80),
     RESERVED(0x0104, 48),
     UNRESERVED(0x0105, 48),
     DEPOSIT(0x0107, 48),
+    REFERENCED(0x0180, 80),
     FEE_PAID(0x0200, 64),
     FEES_BURNED(0x0201, 16),
     CLEARED(0x0300, 36),
     COMPUTED(0x0400, 8),
+    BATCH_INTERRUPTED(0x0500, 10),
     BATCH_COMPLETED(0x0501, 0),
+    BATCH_COMPLETED_WITH_ERRORS(0x0502, 0),
+    ITEM_COMPLETED(0x0503, 0),
+    ITEM_FAILED(0x0504, 6),
     BONDED(0x0600, 48),
     UNBONDED(0x0601, 48),
     NEW_VALIDATORS(0x0602, 4),
@@ -41,7 +47,13 @@ public record ProgramEvent(int transaction, Kind kind, byte[] fields) {
     SCHEDULED(0x0700, 4),
     APPROVED(0x0701, 64),
     CANCELLED(0x0702, 0),
-    NEW_COUNCIL(0x0703, 0);
+    NEW_COUNCIL(0x0703, 0),
+    AUTHORED(0x0a00, 64),
+    NEW_MULTISIG(0x0b00, 96),
+    MULTISIG_APPROVAL(0x0b01, 104),
+    MULTISIG_EXECUTED(0x0b02, 105),
+    MULTISIG_CANCELLED(0x0b03, 104),
+    DISPATCHED(0x0c00, 69);
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -68,13 +80,17 @@ public record ProgramEvent(int transaction, Kind kind, byte[] fields) {
     return ScaleReader.decode(events, in -> in.list(ProgramEvent::read));
   }
 
-  /** The events that a dispatch which succeeded announces in its output. */
+  /** The events that a dispatch which succeeded announces in its output, up to any overflow. */
   public static List<Kind> kindsIn(byte[] output) {
     ScaleReader in = new ScaleReader(output);
     in.expect(new byte[1], "a success");
     List<Kind> kinds = new ArrayList<>();
     while (in.remaining() > 0) {
-      kinds.add(Kind.read(new ScaleReader(in.raw(in.u8()))));
+      int length = in.u8();
+      if (length == 0) {
+        break;
+      }
+      kinds.add(Kind.read(new ScaleReader(in.raw(length))));
     }
     return kinds;
   }
@@ -93,6 +109,9 @@ public record ProgramEvent(int transaction, Kind kind, byte[] fields) {
       in.skip(3);
     }
     in.skip(kind.fieldBytes);
+    if (kind == Kind.REFERENCED) {
+      var _ = in.bytes();
+    }
     ProgramEvent event = new ProgramEvent(transaction, kind, in.since(start));
     in.expect(new byte[1], "an event with no topics");
     return event;

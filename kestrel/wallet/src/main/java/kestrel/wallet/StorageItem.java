@@ -19,6 +19,8 @@ public enum StorageItem {
   EVENT_PAGES("26aa394eea5630e07c48ae0c9558cef7aaa7fcb6c02c3d37ee5ab9865a10f118"),
   PACE("26aa394eea5630e07c48ae0c9558cef771a225b5e25477759736728ec08e65e8"),
   PARAMS("26aa394eea5630e07c48ae0c9558cef79a6912ecfeb5c6102fecac8201de0a8f"),
+  TOTAL_ISSUANCE("c2261276cc9d1f8598ea4b6a74b15c2f57c875e4cff74148e4628f264b974c80"),
+  SPONSORED_NONCES("603acca30c35543dae941e4e91d84434c20a534ea128e745456da234cda5e56d"),
   MULTIPLIER("3f1467a096bcd71a5b6a0c8155e20810c301f7fd14cfae58594ab1d1b631fe93"),
   FEE_TOTAL("3f1467a096bcd71a5b6a0c8155e20810f43d6436dec51f09c3b71287a8fc9d48"),
   FEE_TOTALS("3f1467a096bcd71a5b6a0c8155e20810b6e8d33e59707e1e401e3beccb5f223f"),
@@ -60,6 +62,10 @@ public enum StorageItem {
 
   public static byte[] reapedNonce(Key account) {
     return REAPED_NONCE.hashed(account);
+  }
+
+  public static byte[] sponsoredNonce(Key signer) {
+    return SPONSORED_NONCES.hashed(signer);
   }
 
   public static byte[] blockHash(long number) {

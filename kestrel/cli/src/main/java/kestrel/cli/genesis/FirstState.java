@@ -4,7 +4,6 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -101,7 +100,9 @@ public final class FirstState {
 
   /** In ascending key order. */
   public Collection<KeyValue> pairs() {
-    return Collections.unmodifiableCollection(pairs.values());
+    List<KeyValue> all = new ArrayList<>();
+    new TotalIssuance(pairs.values().iterator()).forEachRemaining(all::add);
+    return all;
   }
 
   public ValidatorSet validators() {

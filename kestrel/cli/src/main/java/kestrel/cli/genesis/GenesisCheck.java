@@ -67,7 +67,19 @@ public final class GenesisCheck {
 
   /** Empty if the program does not describe itself (P12). */
   static Optional<RuntimeVersion> versionOf(State state) {
-    byte[] code = Optional.ofNullable(state.get(StorageItem.CODE.key())).orElse(new byte[0]);
+    return versionOf(Optional.ofNullable(state.get(StorageItem.CODE.key())).orElse(new byte[0]));
+  }
+
+  /** 0 for anything but a version of the shipped program. */
+  static long shippedVersionOf(byte[] code) {
+    try {
+      return versionOf(code).filter(GenesisCheck::isShipped).map(RuntimeVersion::specVersion).orElse(0L);
+    } catch (InvalidProgramException _) {
+      return 0;
+    }
+  }
+
+  private static Optional<RuntimeVersion> versionOf(byte[] code) {
     try {
       return Optional.ofNullable(WasmModule.parse(code).customSection("runtime_version"))
           .map(section -> RuntimeVersion.read(new ScaleReader(section)));
