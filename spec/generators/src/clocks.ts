@@ -445,9 +445,9 @@ const JUMPS: Stories = {
       .give(a, "valid", { signed: s.prevotes([0], 1, b) });
     s.votes([...s.prevotes([1], 1, b), ...s.prevotes([2], 1, a)])
       .jump(600, 0, { signed: s.beats([0], 600, { head: b }) })
-      .tick(600, T)
+      .tick(600, 200)
       .jump(2);
-    return s.tick(2, 3 * T - 1).tick(2, 3 * T, { signed: s.precommits([0], 1, a) });
+    return s.tick(2, 399).tick(2, 400, { signed: s.precommits([0], 1, a) });
   },
 
   "S7: after a jump back, a key beats in the earlier slot": (s) => {

@@ -123,9 +123,22 @@ const ROUNDS: Stories = {
     return s.votes(s.precommits([3], 1, b), { finalized: b });
   },
 
-  "F9: split prevotes hold a precommit back for 4T": (s, _, a, b) => {
-    prevotedChild(s, a, b).votes([...s.prevotes([1], 1, b), ...s.prevotes([2], 1, a)]);
-    return s.tick(2, 4 * T - 1).tick(2, 4 * T, { signed: s.precommits([0], 1, a) });
+  "F9: split prevotes hold a precommit back for U/10 from the ghost": (s, _, a, b) => {
+    prevotedChild(s, a, b).tick(2, T);
+    s.votes([...s.prevotes([1], 1, b), ...s.prevotes([2], 1, a)]);
+    return s.tick(2, T + 599).tick(2, T + 600, { signed: s.precommits([0], 1, a) });
+  },
+
+  "F9: but for 4T from waking, after two rounds without finality": (s, genesis, a, b) => {
+    s.start({ own: [0] }).tick(0);
+    for (const round of [1, 2]) {
+      const signed = s.both([0], round, genesis);
+      s.votes(s.both(OTHERS, round, genesis), { round: round + 1, signed });
+    }
+    s.tick(2).valid(a, b);
+    s.tick(2, 2 * T, { signed: s.prevotes([0], 3, b) });
+    s.votes([...s.prevotes([1], 3, b), ...s.prevotes([2], 3, a)]);
+    return s.tick(2, 4 * T - 1).tick(2, 4 * T, { signed: s.precommits([0], 3, a) });
   },
 
   "F9: a late prevote raises the ghost": (s, _, a, b) => {

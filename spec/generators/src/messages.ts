@@ -45,6 +45,8 @@ const getState = (from: number, until: Part) =>
   join(16, id, hash, bytes(filled(from)), until, uint(4096, 4));
 const peers = (count: number, address = 3) => join(9, many(count, [bytes(filled(address, 97)), 0]));
 const rollOf = (values: Buffer[]) => join(37, heartbeat, vec(values));
+const wordsOf = (count: number, slot = 7, able = 1) =>
+  join(38, many(count, join(uint(slot, 8), able, key, filled(64))));
 const rising = (count: number) => range(count).map((i) => join(filled(14), uint(i, 2).reverse()));
 const bare = join(block.bytes, uint(1, 8), block.hash, uint(1, 4), 0, 0);
 
@@ -117,6 +119,7 @@ const TYPICAL: Record<string, Buffer> = {
   Claims: join(32, vec([join(challenge, 0), join(filled(16), 4)])),
   Route: join(36, 3, 1),
   Roll: rollOf(rising(2)),
+  Words: wordsOf(2),
 };
 
 const claimsOf = (count: number, hops: number) => join(32, many(count, join(challenge, hops)));
@@ -171,6 +174,10 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "Roll's greatest count": [rollOf(rising(2000)), rollOf(rising(2001))],
   "Roll's order": [rollOf(rising(2)), rollOf(rising(2).reverse())],
   "Roll's repeats": [rollOf(rising(3)), rollOf([challenge, challenge])],
+  "Words' least count": [wordsOf(1), wordsOf(0)],
+  "Words' greatest count": [wordsOf(64), wordsOf(65)],
+  "a word's slot": [wordsOf(1, 2 ** 48 - 1), wordsOf(1, 2 ** 48)],
+  "a word's able": [wordsOf(1, 7, 0), wordsOf(1, 7, 2)],
   "Route's asks": [join(36, 0, 1), join(36, 0, 2)],
   "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
   "Claims' least count": [claimsOf(1, 0), claimsOf(0, 0)],

@@ -305,6 +305,11 @@ export class Story {
     return members.map((it) => ({ heartbeat: join(fields, keyOf(it), pairOf(it).sign(message)) }));
   }
 
+  word(member: number, slot: number, able: boolean, genesis = this.genesis.hash): Buffer {
+    const fields = join(uint(slot, 8), able ? 1 : 0);
+    return join(fields, keyOf(member), pairOf(member).sign(join("tessera/word", genesis, fields)));
+  }
+
   justification(round: number, target: Named, votes: { vote: Buffer }[], ancestry: Block[] = []) {
     const precommits = votes.map(({ vote }) => {
       return join(vote.subarray(1, 37), vote.subarray(85), vote.subarray(53, 85));
@@ -343,6 +348,10 @@ export class Story {
 
   heartbeats(beats: { heartbeat: Buffer }[], outcome?: Outcome): this {
     return this.step({ heartbeats: beats.map(({ heartbeat }) => heartbeat) }, outcome);
+  }
+
+  words(words: Buffer[]): this {
+    return this.step({ words });
   }
 
   /** By default it is the maker's, in a chain whose periods are its slots. */

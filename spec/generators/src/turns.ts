@@ -14,6 +14,7 @@ import {
 } from "./story.js";
 import type { Block } from "./story.js";
 import { FAST, FULL_PRESET, H, range, type Vector } from "./vector.js";
+import { words } from "./words.js";
 
 const MEMBERS = range(7);
 
@@ -372,9 +373,11 @@ function splitPrevotes(): Vector {
   s.start({ own: [0] })
     .tick(1)
     .give(a, "valid", { signed: s.prevotes([0], 1, a) });
-  s.valid(b).votes(s.prevotes([1, 2], 1, b));
-  s.tick(2, -1).tick(2, 0, { signed: s.precommits([0], 1, a) });
-  return s.told("F9: with timings, a key precommits after a slot's time if the prevotes are split");
+  s.valid(b)
+    .tick(2)
+    .votes(s.prevotes([1, 2], 1, b));
+  s.tick(2, 99).tick(2, 100, { signed: s.precommits([0], 1, a) });
+  return s.told("F9: with timings, split prevotes hold a precommit back for U/10 from the ghost");
 }
 
 export function* turns(): Iterable<Vector> {
@@ -384,6 +387,7 @@ export function* turns(): Iterable<Vector> {
     yield write(s, s.genesis, ...ranked).told(name);
   }
   yield splitPrevotes();
+  yield* words();
   yield* widths();
   yield* lags();
   for (const [name, write] of Object.entries(FAST_STORIES)) {
