@@ -1,5 +1,8 @@
 package kestrel.engine;
 
+import kestrel.protocol.vote.Word;
+import kestrel.protocol.wire.Words;
+import kestrel.engine.gossip.WordGossip;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -85,6 +88,7 @@ public final class MessageRouter {
   private final VoteFetch voteFetch;
   private final HeartbeatGossip heartbeats;
   private final RollGossip rolls;
+  private final WordGossip words;
   private final ChallengeFolding folding;
   private final ClaimGossip claims;
   private final IdleKeys idleKeys;
@@ -107,6 +111,7 @@ public final class MessageRouter {
     this.voteFetch = new VoteFetch(context, voteSources, gathered);
     this.heartbeats = new HeartbeatGossip(context);
     this.rolls = new RollGossip(context);
+    this.words = new WordGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
     this.idleKeys = new IdleKeys(context);
@@ -145,6 +150,7 @@ public final class MessageRouter {
     votes.advance();
     voteFetch.advance();
     heartbeats.advance();
+    words.advance();
     if (transactionFetch.advance()) {
       wants.stockTaken();
     }
@@ -217,6 +223,10 @@ public final class MessageRouter {
           case SignatureCheck.OfHeartbeats check -> {
             consensus.heartbeats(heartbeats.checked(check, result.good()));
             yield result.good() == check.heartbeats().size();
+          }
+          case SignatureCheck.OfWords check -> {
+            consensus.words(words.checked(check, result.good()));
+            yield result.good() == check.words().size();
           }
           case SignatureCheck.OfRoll check -> {
             if (result.good() == 1) {
@@ -335,6 +345,7 @@ public final class MessageRouter {
       }
       case WantVotes want -> votes.receive(peer, want);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
+      case Words batch -> words.receive(peer, batch);
       case Roll roll -> rolls.receive(peer, roll);
       case AskEcho ask -> folding.receive(peer, ask);
       case Claims asked -> claims.receive(peer, asked);
@@ -415,6 +426,7 @@ public final class MessageRouter {
         gathered.held(heartbeat);
         heartbeats.sendSoon();
       }
+      case News.WordHeld(Word word) -> words.held(word);
       case News.RollHeld(Roll roll) -> rolls.held(roll);
       case News.BlockWhole(Header header) -> sync.announcer.announce(header);
       case News.Finalized(Checkpoint checkpoint, _) -> {
@@ -443,6 +455,7 @@ public final class MessageRouter {
     routes.forget(peer);
     votes.forget(peer);
     heartbeats.forget(peer);
+    words.forget(peer);
     voteFetch.forget(peer);
     voteSources.forget(peer);
     wants.reconsider();

@@ -1,5 +1,6 @@
 package kestrel.signer;
 
+import kestrel.protocol.vote.Word;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Signer implements StatementSigner, AutoCloseable {
   /** The messages that need no log (E8), by prefix, with the bytes that follow the genesis hash. */
   private static final Map<String, Integer> STATEMENTS =
-      Map.of("tessera/beat", 73, "tessera/peer", 32, "tessera/draw", 8, "tessera/here", 36);
+      Map.of("tessera/beat", 73, "tessera/word", 9, "tessera/peer", 32, "tessera/draw", 8, "tessera/here", 36);
 
   private final Map<Key, SigningKey> secrets;
   private final SlashingProtection logs;
@@ -253,6 +254,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
     List<Vote> repeated = new ArrayList<>();
     List<Header> sealed = new ArrayList<>();
     List<Heartbeat> heartbeats = new ArrayList<>();
+    List<Word> words = new ArrayList<>();
     for (SigningRequest order : orders) {
       switch (order) {
         case SigningRequest.Cast(Key key, Ballot ballot) -> cast.add(vote(key, ballot));
@@ -261,13 +263,15 @@ public final class Signer implements StatementSigner, AutoCloseable {
             sealed.add(header.seal(sign(key, header.sealMessage())));
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
+        case SigningRequest.SignWord(Key key, long slot, boolean isAble) ->
+            words.add(new Word(slot, isAble, key, sign(key, Word.message(genesisHash(), slot, isAble))));
         case SigningRequest.Trust _,
             SigningRequest.LogClaim _,
             SigningRequest.BeginTerm _,
             SigningRequest.Distrust _ -> {}
       }
     }
-    return new SigningResult(cast, repeated, sealed, heartbeats);
+    return new SigningResult(cast, repeated, sealed, heartbeats, words);
   }
 
   private Vote vote(Key key, Ballot ballot) {

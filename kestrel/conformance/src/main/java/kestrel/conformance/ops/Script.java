@@ -1,5 +1,6 @@
 package kestrel.conformance.ops;
 
+import kestrel.protocol.vote.Word;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -97,6 +98,8 @@ public final class Script {
       node.votes(decodeAll(step.get("votes"), Vote::decode));
     } else if (step.has("heartbeats")) {
       node.heartbeats(decodeAll(step.get("heartbeats"), Heartbeat::decode));
+    } else if (step.has("words")) {
+      node.words(decodeAll(step.get("words"), Word::decode));
     } else if (step.has("roll")) {
       decode(step.get("roll"), Roll::decode).ifPresent(node::roll);
     } else if (step.has("justification")) {

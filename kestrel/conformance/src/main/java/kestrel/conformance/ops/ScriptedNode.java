@@ -1,5 +1,6 @@
 package kestrel.conformance.ops;
 
+import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -128,6 +129,10 @@ final class ScriptedNode {
 
   void heartbeats(List<Heartbeat> beats) {
     consensus.heartbeats(beats.stream().filter(b -> b.isValidlySigned(genesis.hash())).toList());
+  }
+
+  void words(List<Word> words) {
+    consensus.words(words.stream().filter(word -> word.isValidlySigned(genesis.hash())).toList());
   }
 
   void roll(Roll roll) {

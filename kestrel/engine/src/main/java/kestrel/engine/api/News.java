@@ -1,5 +1,6 @@
 package kestrel.engine.api;
 
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Heartbeat;
@@ -17,6 +18,9 @@ public sealed interface News {
 
   /** N8. */
   record RollHeld(Roll roll) implements News {}
+
+  /** N8.1. */
+  record WordHeld(Word word) implements News {}
 
   /** N6: the block is live and whole. */
   record BlockWhole(Header header) implements News {}

@@ -1,5 +1,6 @@
 package kestrel.engine.api;
 
+import kestrel.protocol.vote.Word;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
@@ -48,6 +49,13 @@ public sealed interface SignatureCheck {
           heartbeats,
           each ->
               new SignedMessage(each.member(), each.beat().message(genesisHash), each.signature()));
+    }
+  }
+
+  record OfWords(PeerId peer, List<Word> words, Hash genesisHash) implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      return untilBad(this, words, word -> word.signed(genesisHash));
     }
   }
 

@@ -1,5 +1,9 @@
 package kestrel.engine.consensus;
 
+import kestrel.protocol.vote.Word;
+import kestrel.engine.forkchoice.WordPool;
+import kestrel.engine.forkchoice.ImportPace;
+import kestrel.engine.validator.WordSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -82,6 +86,9 @@ public final class Consensus implements SyncView, SyncInputs {
   private final ChainProgress progress;
   private final HeartbeatSender beating;
   private final Outbox outbox = new Outbox();
+  private final WordPool words;
+  private final ImportPace pace;
+  private final WordSender speaking;
   private final AuthorTurns turns;
   private final BlockTree tree;
   private final LateRivals rivals;
@@ -124,7 +131,8 @@ public final class Consensus implements SyncView, SyncInputs {
     isConformanceTarget = limits.equals(EngineLimits.NONE);
     clock = new SlotClock(genesis.params(), start.startedMillis(), checkpoint.header());
     freshness = new Freshness(start.challenge());
-    turns = new AuthorTurns(genesis, clock, this::threshold);
+    words = new WordPool(genesis, clock, this::isOwn);
+    turns = new AuthorTurns(genesis, clock, words, this::threshold);
     tree = new BlockTree(checkpoint, clock, turns, freshness);
     rivals = new LateRivals(genesis.params(), clock, tree, turns);
     progress = new ChainProgress(genesis.params(), tree, clock, start.launch() && clock.slot() < 0);
@@ -141,6 +149,8 @@ public final class Consensus implements SyncView, SyncInputs {
     SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
     claims =
         new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
+    pace = new ImportPace(genesis.params(), tree, clock, this::isBacked);
+    speaking = new WordSender(genesis.params(), words, pace, seals);
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, turns, keys, seals, heartbeats, outbox);
     expiry = new Expiry(tree, clock);
@@ -185,6 +195,7 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     votes(arrivals.votes());
     heartbeats(arrivals.heartbeats());
+    words(arrivals.words());
     for (Header header : arrivals.headers()) {
       placement.needed().add(header.id());
       header(header);
@@ -315,6 +326,14 @@ public final class Consensus implements SyncView, SyncInputs {
     }
   }
 
+  public void words(List<Word> batch) {
+    for (Word word : batch) {
+      if (words.hold(word, tree.head())) {
+        outbox.tell(new News.WordHeld(word));
+      }
+    }
+  }
+
   public void roll(Roll roll) {
     heartbeats(List.of(roll.heartbeat()));
     rolls.hold(roll);
@@ -373,6 +392,9 @@ public final class Consensus implements SyncView, SyncInputs {
   /** A local fault is no verdict, and is not reported here. */
   public void executed(Hash hash, boolean valid) {
     if (!isDiverged()) {
+      if (valid && tree.find(hash) instanceof LiveBlock block) {
+        pace.noteValid(block);
+      }
       tree.giveVerdict(hash, valid);
       placement.executed(hash);
     }
@@ -395,6 +417,7 @@ public final class Consensus implements SyncView, SyncInputs {
     hold(signatures.repeated(), true);
     hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
+    words(signatures.words());
     signatures.sealed().forEach(this::takeWhole);
   }
 
@@ -427,6 +450,7 @@ public final class Consensus implements SyncView, SyncInputs {
       votes.enterSet(checkpoint());
       keys.noteSetChanged(before);
       turns.noteSetChanged();
+      words.noteSetChanged(votes.set());
       heartbeats.noteSetChanged();
       voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
       holdSavedVotes();
@@ -512,7 +536,8 @@ public final class Consensus implements SyncView, SyncInputs {
         || voting.wake(clock.timerMillis())
         || voting.propose()
         || voting.prevote(clock.timerMillis(), clock.nowMillis() < rivalsDueMillis())
-        || voting.precommit(clock.timerMillis());
+        || voting.precommit(clock.timerMillis())
+        || (!isConformanceTarget && speaking.speak());
   }
 
   private long rivalsDueMillis() {
@@ -611,7 +636,7 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     long dutiesMillis =
         Math.min(
-            upcoming(authoring.nextWindowMillis(clock.nowMillis())),
+            Math.min(upcoming(authoring.nextWindowMillis(clock.nowMillis())), upcoming(speaking.dueMillis())),
             Math.min(upcoming(beating.patienceMillis()), upcoming(rivalsDueMillis())));
     long timersMillis =
         Math.min(
@@ -769,6 +794,19 @@ public final class Consensus implements SyncView, SyncInputs {
 
   public boolean wouldHold(Heartbeat heartbeat) {
     return heartbeats.wouldHold(heartbeat);
+  }
+
+  public boolean wouldHold(Word word) {
+    return words.wouldHold(word, tree.head());
+  }
+
+  /** B2, for a child of the head in a slot that is about to begin. */
+  public List<Key> authorsOf(long slot) {
+    return words.authorsOf(slot, tree.head());
+  }
+
+  public boolean isOwn(Key key) {
+    return keys.holds(key);
   }
 
   public boolean wouldHold(Roll roll) {

@@ -1,6 +1,8 @@
 package kestrel.engine.forkchoice;
 
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +15,8 @@ import kestrel.protocol.block.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which a slot's authors may build: first those that have voted lately, so that a dead
- * author costs no time (B8). The order is this node's own opinion. It decides when a block stops
+ * The order in which a slot's authors may build: first those that say that they are able, or
+ * that never speak and have voted lately, so that a slow or dead author costs no time (B8). The order is this node's own opinion. It decides when a block stops
  * being early, and never whether it is valid.
  */
 public final class AuthorTurns {
@@ -24,10 +26,11 @@ public final class AuthorTurns {
   /** One author of the current slot. */
   public record Turn(int rank, Key author) {}
 
-  private record Order(Header parent, List<Turn> turns) {}
+  private record Order(Header parent, List<Turn> turns, List<Turn> byVotesAlone) {}
 
   private final Header genesis;
   private final SlotClock clock;
+  private final WordPool words;
   private final IntSupplier threshold;
 
   private long slot;
@@ -44,14 +47,15 @@ public final class AuthorTurns {
   /** The last span in which the set changed, or that ended with a jump of the clock. */
   private long disturbedSpan = Long.MIN_VALUE;
 
-  /** Null while all count as heard. */
-  private @Nullable Set<Key> heard;
+  private Predicate<Key> isHeard = _ -> true;
+  private Predicate<Key> isExpected = isHeard;
 
   private @Nullable Order lastOrder;
   private boolean followsVotes = true;
   private boolean hasFollowedAllSlot = true;
 
-  public AuthorTurns(Header genesis, SlotClock clock, IntSupplier threshold) {
+  public AuthorTurns(Header genesis, SlotClock clock, WordPool words, IntSupplier threshold) {
+    this.words = words;
     this.genesis = genesis;
     this.clock = clock;
     this.threshold = threshold;
@@ -83,28 +87,38 @@ public final class AuthorTurns {
 
   /** The current slot's authors for a child of this block, earliest first. */
   public List<Turn> after(LiveBlock parent) {
-    if (lastOrder == null || !lastOrder.parent.equals(parent.header)) {
-      List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot);
-      List<Turn> voters = new ArrayList<>();
-      List<Turn> others = new ArrayList<>();
-      for (int rank = 0; rank < authors.size(); rank++) {
-        Key author = authors.get(rank);
-        (heard == null || heard.contains(author) ? voters : others).add(new Turn(rank, author));
-      }
-      voters.addAll(others);
-      lastOrder = new Order(parent.header, List.copyOf(voters));
-    }
-    return lastOrder.turns;
+    return orderAfter(parent).turns;
   }
 
-  /** The place in that order of a live block of the current slot. */
+  /** Of a live block of the current slot. Words may be lost, so they never make it later. */
   public int turnOf(LiveBlock block) {
-    List<Turn> turns = after(block.parent());
+    Order order = orderAfter(block.parent());
+    int rank = block.header.rank();
     int turn = 0;
-    while (turns.get(turn).rank != block.header.rank()) {
+    while (order.turns.get(turn).rank != rank && order.byVotesAlone.get(turn).rank != rank) {
       turn++;
     }
     return turn;
+  }
+
+  void noteLive(LiveBlock block) {
+    words.noteLive(block);
+  }
+
+  private Order orderAfter(LiveBlock parent) {
+    if (lastOrder == null || !lastOrder.parent.equals(parent.header)) {
+      List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot);
+      List<Turn> ranked =
+          IntStream.range(0, authors.size()).mapToObj(rank -> new Turn(rank, authors.get(rank))).toList();
+      lastOrder = new Order(parent.header, ordered(ranked, isExpected), ordered(ranked, isHeard));
+    }
+    return lastOrder;
+  }
+
+  private List<Turn> ordered(List<Turn> ranked, Predicate<Key> goesFirst) {
+    return ranked.stream()
+        .sorted(Comparator.comparingInt(turn -> goesFirst.test(turn.author) ? 0 : isHeard.test(turn.author) ? 1 : 2))
+        .toList();
   }
 
   /** When a live block's window opens. For another slot than this one, its start will do. */
@@ -127,7 +141,8 @@ public final class AuthorTurns {
       silentIn.values().removeIf(each -> each < firstSlot);
       Set<Key> able = new HashSet<>(lastHeard.keySet());
       able.removeAll(silentIn.keySet());
-      heard = isTelling ? able : null;
+      isHeard = isTelling ? able::contains : _ -> true;
+      isExpected = words.beginSlot(isHeard);
       hasFollowedAllSlot = followsVotes;
       lastOrder = null;
       slot = current;

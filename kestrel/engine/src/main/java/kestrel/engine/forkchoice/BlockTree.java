@@ -185,11 +185,13 @@ public final class BlockTree {
     block.isFresh = parent.isFresh || freshness.isEchoedBy(header);
     parent.children.add(block);
     index(block);
+    turns.noteLive(block);
     return block;
   }
 
   void makeWhole(LiveBlock block) {
     block.status = BlockStatus.WHOLE;
+    block.wholeMillis = clock.timerMillis();
     bodiless.remove(block);
     countBody(block, 1);
     if (block.parent().isValid()) {

@@ -48,6 +48,9 @@ public final class LiveBlock {
   /** It came in beyond its author's allowance for its slot, and has not had its turn. */
   boolean isSurplus;
 
+  /** When, on the timer, it became whole. */
+  long wholeMillis;
+
   /** G4: it, or an ancestor above F, is banned. */
   boolean isBanned;
 

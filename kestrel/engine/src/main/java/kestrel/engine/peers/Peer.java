@@ -176,6 +176,10 @@ public final class Peer {
     return payer != null;
   }
 
+  public boolean hasProved(Key key) {
+    return provedKeys.contains(key);
+  }
+
   public boolean isMemberOf(ValidatorSet set) {
     return keyIn(set) != null;
   }

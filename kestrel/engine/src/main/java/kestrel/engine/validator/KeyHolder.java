@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.engine.api.Effect;
@@ -50,13 +51,15 @@ public interface KeyHolder {
       List<Header> headers,
       List<Block> blocks,
       List<Heartbeat> heartbeats,
+      List<Word> words,
       List<Hello.Proof> proofs) {
     public static final Arrivals NONE =
-        new Arrivals(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+        new Arrivals(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** One whose lists can be added to. */
     public static Arrivals collecting() {
       return new Arrivals(
+ new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),

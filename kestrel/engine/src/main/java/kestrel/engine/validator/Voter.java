@@ -22,7 +22,7 @@ public final class Voter {
   private static final long ASLEEP = Long.MAX_VALUE / 2;
 
   private final long gossipMillis;
-  private final long slotMillis;
+  private final long splitMillis;
   private final BlockTree tree;
   private final VotePool votes;
   private final LocalValidators keys;
@@ -38,6 +38,9 @@ public final class Voter {
   /** The wake time w. Asleep, it is a time that never comes. */
   private long wokeMillis = ASLEEP;
 
+  /** The time v, at which this round first had a ghost. */
+  private long ghostMillis = ASLEEP;
+
   public Voter(
       ChainParams params,
       BlockTree tree,
@@ -46,7 +49,7 @@ public final class Voter {
       ShadowVoter shadow,
       Outbox outbox) {
     this.gossipMillis = params.gossipMillis();
-    this.slotMillis = params.slotMillis();
+    this.splitMillis = params.unitMillis() / 10;
     this.tree = tree;
     this.votes = votes;
     this.keys = keys;
@@ -78,11 +81,15 @@ public final class Voter {
   /** Starts the round's timers, once there is a block above F to vote for (F9, Wake). */
   public boolean wake(long nowMillis) {
     // A ghost that is early is no candidate, and nobody seals past the lease beside it (S4).
-    if (wokeMillis != ASLEEP || !(isWorthAVote(candidate()) || isWorthAVote(keys.ghost()))) {
-      return false;
+    if (wokeMillis == ASLEEP && (isWorthAVote(candidate()) || isWorthAVote(keys.ghost()))) {
+      wokeMillis = nowMillis;
+      return true;
     }
-    wokeMillis = nowMillis;
-    return true;
+    if (ghostMillis == ASLEEP && keys.ghost() != null) {
+      ghostMillis = nowMillis;
+      return true;
+    }
+    return false;
   }
 
   private static boolean isWorthAVote(@Nullable LiveBlock block) {
@@ -231,6 +238,7 @@ public final class Voter {
     h1 = h0;
     h0 = tree.finalized().number();
     wokeMillis = ASLEEP;
+    ghostMillis = ASLEEP;
   }
 
   private boolean hasPrevoted(SigningLog log) {
@@ -241,10 +249,10 @@ public final class Voter {
     return wokeMillis + 2 * gossipMillis;
   }
 
-  /** With short slots prevotes often split, and members that are down will never settle that. */
+  /** Members that are down will never settle split prevotes, so the wait for them is short. */
   private long precommitMillis() {
     boolean isAdvancing = tree.finalized().number() > h2;
-    return wokeMillis + (isAdvancing ? Math.min(slotMillis, 4 * gossipMillis) : 4 * gossipMillis);
+    return Math.min(wokeMillis + 4 * gossipMillis, isAdvancing ? ghostMillis + splitMillis : ASLEEP);
   }
 
   private long round() {

@@ -1,5 +1,6 @@
 package kestrel.engine.consensus;
 
+import kestrel.protocol.vote.Word;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,6 +79,7 @@ final class Story {
   final List<Vote> cast = new ArrayList<>();
   final List<Header> sealed = new ArrayList<>();
   final List<Heartbeat> beats = new ArrayList<>();
+  final List<Word> words = new ArrayList<>();
   final List<Drop> drops = new ArrayList<>();
   final List<VoteCause> causes = new ArrayList<>();
   final Map<Hash, ValidatorSet> authorsAfter = new HashMap<>();
@@ -686,7 +688,7 @@ final class Story {
   private SigningResult sign(List<SigningRequest> orders) {
     SigningResult out =
         new SigningResult(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (SigningRequest order : orders) {
       logs.computeIfPresent(order.key(), (_, log) -> log.after(order));
       switch (order) {
@@ -696,6 +698,8 @@ final class Story {
             out.sealed().add(seal(key, fields));
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             out.heartbeats().add(heartbeat(key, beat));
+        case SigningRequest.SignWord(Key key, long slot, boolean isAble) ->
+            out.words().add(word(key, slot, isAble));
         default -> {}
       }
     }
@@ -706,7 +710,12 @@ final class Story {
     cast.addAll(out.cast());
     sealed.addAll(out.sealed());
     beats.addAll(out.heartbeats());
+    words.addAll(out.words());
     return out;
+  }
+
+  Word word(Key key, long slot, boolean isAble) {
+    return new Word(slot, isAble, key, sign(key, Word.message(genesis.hash(), slot, isAble)));
   }
 
   Vote vote(Key key, Ballot ballot) {

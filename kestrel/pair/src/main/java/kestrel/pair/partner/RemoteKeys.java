@@ -1,5 +1,6 @@
 package kestrel.pair.partner;
 
+import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -384,6 +385,11 @@ public final class RemoteKeys implements KeyHolder {
                 key,
                 beat.message(parts.genesis().hash()),
                 signature -> arrivals.heartbeats().add(new Heartbeat(beat, key, signature)));
+        case SigningRequest.SignWord(Key key, long slot, boolean isAble) ->
+            ask(
+                key,
+                Word.message(parts.genesis().hash(), slot, isAble),
+                signature -> arrivals.words().add(new Word(slot, isAble, key, signature)));
         default -> {}
       }
     }

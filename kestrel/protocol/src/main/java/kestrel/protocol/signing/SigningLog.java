@@ -109,7 +109,7 @@ public record SigningLog(
       case SigningRequest.BeginTerm(_, Claim claim) -> withTerm(term.raisedTo(claim));
       case SigningRequest.Distrust(_, Ballot seen) ->
           (seen == null ? this : recording(seen)).withTrust(false);
-      case SigningRequest.Repeat _, SigningRequest.SignBeat _ -> this;
+      case SigningRequest.Repeat _, SigningRequest.SignBeat _, SigningRequest.SignWord _ -> this;
     };
   }
 

@@ -23,6 +23,9 @@ public sealed interface SigningRequest {
   /** Sign a heartbeat (S7). */
   record SignBeat(Key key, Beat beat) implements SigningRequest {}
 
+  /** Sign a word (B8.1). */
+  record SignWord(Key key, long slot, boolean isAble) implements SigningRequest {}
+
   /** Raise the floors to at least these, and mark the log trusted (S2, S14). */
   record Trust(Key key, Position floor, long slotFloor) implements SigningRequest {}
 

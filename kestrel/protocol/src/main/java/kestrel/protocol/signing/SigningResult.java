@@ -1,5 +1,6 @@
 package kestrel.protocol.signing;
 
+import kestrel.protocol.vote.Word;
 import java.util.List;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Heartbeat;
@@ -7,4 +8,4 @@ import kestrel.protocol.vote.Vote;
 
 /** What the signer let out for one batch of orders, each list in the orders' order. */
 public record SigningResult(
-    List<Vote> cast, List<Vote> repeated, List<Header> sealed, List<Heartbeat> heartbeats) {}
+    List<Vote> cast, List<Vote> repeated, List<Header> sealed, List<Heartbeat> heartbeats, List<Word> words) {}

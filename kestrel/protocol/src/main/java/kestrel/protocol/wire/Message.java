@@ -14,6 +14,7 @@ public sealed interface Message extends Encodable
         Votes,
         Heartbeats,
         Roll,
+        Words,
         AskEcho,
         Folded,
         Claims,

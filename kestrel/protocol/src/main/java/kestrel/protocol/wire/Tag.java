@@ -42,7 +42,8 @@ public enum Tag {
   KEPT_OF(31, Lane.BULK, KeptOf::read),
   CLAIMS(32, Lane.URGENT, Claims::read),
   ROUTE(36, Lane.URGENT, Route::read),
-  ROLL(37, Lane.URGENT, Roll::read);
+  ROLL(37, Lane.URGENT, Roll::read),
+  WORDS(38, Lane.URGENT, Words::read);
 
   private static final Map<Integer, Tag> BY_NUMBER =
       Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Tag::number, tag -> tag));
