@@ -1,5 +1,6 @@
 package lab.scripts;
 
+import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,25 @@ final class Blocks {
     stage.reach(stage.params.windowMillis(slot, rank));
     if (stage.head().header().slot() < slot) {
       deliver(make(stage.head(), slot, rank));
+    }
+  }
+
+  /** Some of a coming slot's authors give their words, and some that are none (B8.1). */
+  void speak() {
+    long slot = Math.max(0, stage.slot() + dice.oneOf(1, 1, 1, 1, 1, 2, 0));
+    List<Word> words = new ArrayList<>();
+    int percent = dice.oneOf(30, 70, 100);
+    for (Key key : dice.shuffled(stage.cast).stream().limit(16).toList()) {
+      if (dice.percent(percent)) {
+        boolean isAble = dice.percent(50);
+        byte[] message = Word.message(stage.genesis.hash(), slot, isAble != dice.percent(3));
+        words.add(new Word(slot, isAble, key, Keyring.sign(key, message)));
+      }
+    }
+    stage.send("words", words);
+    if (dice.percent(60)) {
+      stage.reach(stage.params.slotStartMillis(slot));
+      fork();
     }
   }
 

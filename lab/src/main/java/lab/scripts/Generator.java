@@ -116,6 +116,7 @@ final class Generator {
     always.accept(2, blocks::execute);
     maybe.accept(3, blocks::fork);
     maybe.accept(3, blocks::tie);
+    maybe.accept(4, blocks::speak);
     maybe.accept(2, blocks::branch);
     maybe.accept(1, blocks::forge);
     maybe.accept(2, blocks::advance);

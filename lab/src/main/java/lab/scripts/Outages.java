@@ -40,7 +40,8 @@ final class Outages {
   void tick() {
     long timer = params.gossipMillis();
     long moment =
-        switch (dice.nextInt(7)) {
+        switch (dice.nextInt(8)) {
+          case 7 -> dice.recent(stage.times, 3) + params.unitMillis() / 10 - dice.nextInt(2);
           case 0 -> stage.nowMillis() + dice.between(1, timer);
           case 4 ->
               dice.percent(50)

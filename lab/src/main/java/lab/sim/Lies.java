@@ -1,5 +1,7 @@
 package lab.sim;
 
+import kestrel.protocol.vote.Word;
+import kestrel.protocol.wire.Words;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -108,6 +110,13 @@ final class Lies {
       case Announce announce -> twist(announce);
       case Votes votes -> twist(votes);
       case Heartbeats(List<Heartbeat> beats) -> new Heartbeats(muddle("beats", beats, this::forge));
+      case Words(List<Word> words) ->
+          new Words(
+              words.stream()
+                  .map(word ->
+                      forges ? new Word(word.slot(), !word.isAble(), word.author(), word.signature()) : word)
+                  .limit(1 + dice.nextInt(words.size()))
+                  .toList());
       case Roll roll ->
           habit("rolls", 2) == 0
               ? new Roll(roll.heartbeat(), List.of(Challenge.draw(dice)))

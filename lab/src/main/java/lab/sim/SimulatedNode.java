@@ -1,5 +1,6 @@
 package lab.sim;
 
+import kestrel.protocol.wire.Words;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -172,6 +173,11 @@ final class SimulatedNode {
         || machine.signer != null
         || machine.index % 2 == 0
         || world.scenario.has(Fault.MANY_HOPS);
+  }
+
+  /** In a quarter of the runs, every third machine is as deaf and dumb to them as version 0.2.0. */
+  private boolean knowsWords() {
+    return (world.genesis.hash().w0() & 3) != 0 || machine.index % 3 != 0;
   }
 
   List<PeerId> peers() {
@@ -439,7 +445,7 @@ final class SimulatedNode {
       world.promises.told(machine, status.finalized());
     }
     Message said = traitor == null ? message : traitor.twist(message);
-    if (said != null) {
+    if (said != null && (knowsWords() || !(said instanceof Words))) {
       world.strangers.overhear(this, links.get(peer), said);
       send(peer, said);
     }
@@ -543,7 +549,7 @@ final class SimulatedNode {
     Scenario scenario = world.scenario;
     return new NetworkSettings(
         machine.identity,
-        Feature.append("kestrel", Set.of(Feature.ROLLS)),
+        Feature.append("kestrel", knowsWords() ? Set.of(Feature.ROLLS, Feature.WORDS) : Set.of(Feature.ROLLS)),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

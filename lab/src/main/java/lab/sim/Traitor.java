@@ -1,5 +1,7 @@
 package lab.sim;
 
+import kestrel.protocol.vote.Word;
+import kestrel.protocol.wire.Words;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -142,8 +144,18 @@ final class Traitor {
     }
     if (slot >= 0) {
       makeRoll(near, slot);
+      giveWord(slot + 1);
     }
     process.after(dice.between(1, world.slots(1) / 2), this::scheme);
+  }
+
+  /** It tells some peers one thing and some another, and then authors or not regardless (B8.1). */
+  private void giveWord(long slot) {
+    boolean isAble = dice.percent(70);
+    Signature signature = secret.sign(Word.message(world.genesis.hash(), slot, isAble));
+    Words words = new Words(List.of(new Word(slot, isAble, secret.key(), signature)));
+    somePeers().forEach(peer -> process.send(peer, words));
+    world.count("traitors' words");
   }
 
   /** In its period, any number of rolls, which list only some of those that wait (S7.3). */

@@ -80,7 +80,7 @@ final class TimedNode {
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            Feature.append("kestrel", Set.of(Feature.ROLLS)),
+            Feature.append("kestrel", Set.of(Feature.ROLLS, Feature.WORDS)),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,

@@ -23,15 +23,16 @@ class ShortSlotsTest {
   private final Story story = new Story(EngineLimits.NODE, TIMINGS, 4, 0);
 
   @Test
-  void splitPrevotesWaitOneSlotForAMemberThatIsDown() {
+  void splitPrevotesWaitATenthOfUForAMemberThatIsDown() {
     Header block = story.nextBlock();
-    long wokeMillis = story.now;
+    story.at(story.now + Story.SLOT / 2);
+    long dueMillis = story.now + story.genesis.params().unitMillis() / 10;
     story.prevote(block, 1);
     story.prevote(story.genesis, 2);
 
-    story.at(wokeMillis + Story.SLOT - 1);
+    story.at(dueMillis - 1);
     assertThat(precommitted()).isEmpty();
-    story.at(wokeMillis + Story.SLOT);
+    story.at(dueMillis);
     assertThat(precommitted()).containsExactly(story.genesis.id());
   }
 

@@ -208,7 +208,6 @@ class VoterTest {
   }
 
   @Test
-  @KnownBug(value = "late-block-splits-prevotes", failsWith = "its precommits")
   void aBlockThatComesJustAfterItsBackupsCostsNoTimer() {
     story.slowDown(Effect.Build.class::isInstance);
     story.finalizeBy(story.nextBlock(), 1, 2, 3);
