@@ -162,7 +162,7 @@ test("a key need not wait to seal while the claim that admitted it is covered", 
   admit();
   const allowed = [ZERO_CHALLENGE, claim, secret.claim(1, RUN)].map((covered) => {
     tell({ covered });
-    return signer.claimant!.hasWaitedToSeal();
+    return signer.claimant!.hasWaitedToSeal(0);
   });
   assert.deepEqual(allowed, [false, true, false]);
 });

@@ -10,7 +10,7 @@ import {
   type Codec,
   type Hex,
 } from "../core/codec/scale.js";
-import { Heartbeat, Justification, Roll, Vote } from "../core/codec/votes.js";
+import { Heartbeat, Justification, Roll, Vote, Word } from "../core/codec/votes.js";
 import { Consensus, emptyChain, toSave, type Duty } from "../core/consensus/consensus.js";
 import type { SavedChain, SavedRounds } from "../core/consensus/consensus.js";
 import { parseCheckpoint } from "../core/consensus/expiry.js";
@@ -27,6 +27,7 @@ export type Step =
   | { block: Hex; status: Status }
   | { votes: Hex[] }
   | { heartbeats: Hex[] }
+  | { words: Hex[] }
   | { roll: Hex }
   | { justification: Hex }
   | { restart: number; challenge: Hex; chain?: "empty"; logs?: LogJson[] };
@@ -99,6 +100,8 @@ class ScriptedNode {
       for (const vote of decodable(Vote, step.votes)) node.takeVote(vote);
     } else if ("heartbeats" in step) {
       for (const beat of decodable(Heartbeat, step.heartbeats)) node.takeHeartbeat(beat);
+    } else if ("words" in step) {
+      for (const word of decodable(Word, step.words)) node.takeWord(word);
     } else if ("roll" in step) {
       for (const roll of decodable(Roll, [step.roll])) node.takeRoll(roll);
     } else if ("justification" in step) {

@@ -37,7 +37,15 @@ import {
   type Codec,
   type Tagged,
 } from "../core/codec/scale.js";
-import { Heartbeat, justificationWith, Kind, Roll, Round, SetId } from "../core/codec/votes.js";
+import {
+  Heartbeat,
+  justificationWith,
+  Kind,
+  Roll,
+  Round,
+  SetId,
+  Word,
+} from "../core/codec/votes.js";
 import { NodeName } from "../pool/kept.js";
 import { SUMMARY_BYTES } from "../pool/nonce-marks.js";
 import { Priority } from "../core/execution/priority.js";
@@ -188,6 +196,7 @@ const FIELDS = {
   claims: struct({ values: nonEmpty(vec(Carried, MAX_CLAIMS)) }),
   route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
   roll: Roll,
+  words: struct({ words: nonEmpty(vec(Word, 64)) }),
 };
 
 export type MessageType = keyof typeof FIELDS;

@@ -24,6 +24,7 @@ import { Sync } from "./sync.js";
 import { TransactionGossip } from "./transactions.js";
 import { VoteGossip } from "./votes.js";
 import { Wants } from "./wants.js";
+import { WordGossip } from "./words.js";
 
 /** All that can wait goes to a peer in one write, on one tick in this many. A tick is T/10. */
 const TICKS_PER_TURN = 4;
@@ -61,6 +62,7 @@ export class Network {
     this.sync = new Sync(node, peers.connected);
     this.votes = new VoteGossip(node, peers, () => this.relaySoon());
     new RollGossip(node, peers, this.votes);
+    new WordGossip(node, peers);
     this.answerer = new Answerer(node, peers);
     const seeking = (node.seeking = new Seeking(node, peers));
     node.recall = new Recall(node, peers, seeking);

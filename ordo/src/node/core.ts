@@ -7,7 +7,7 @@ import { lockIn } from "../core/execution/stake.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Hash, Header, Key } from "../core/codec/block.js";
 import { toHex } from "../core/codec/scale.js";
-import type { Heartbeat, Roll, Justification, Vote } from "../core/codec/votes.js";
+import type { Heartbeat, Roll, Justification, Vote, Word } from "../core/codec/votes.js";
 import { Consensus, type SavedRounds } from "../core/consensus/consensus.js";
 import type { BlockTree } from "../core/consensus/tree.js";
 import { reasonToDistrust } from "../core/consensus/unread-chain.js";
@@ -28,6 +28,7 @@ interface Events {
   voted: [Vote];
   beat: [Heartbeat];
   roll: [Roll];
+  word: [Word];
   diverged: [];
   /** A client is about to pay (N13.1). */
   needed: [];

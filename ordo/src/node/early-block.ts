@@ -33,6 +33,7 @@ export class EarlyBlock {
     const slot = clock.slot + 1;
     const [author] = consensus.turns.order(
       authors(store.genesis, tree.head.nextAuthors, parent, slot),
+      slot,
     );
     const signer = consensus.signer(author);
     if (!signer?.pair || !signer.voting) return undefined;

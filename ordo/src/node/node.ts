@@ -33,6 +33,7 @@ import { Executor } from "./executor.js";
 import { Failures } from "./failures.js";
 import type { Divergence } from "./records.js";
 import { Reports } from "./reports.js";
+import { Saying } from "./saying.js";
 import { describe, report } from "../report.js";
 
 export const CLIENT = { name: "ordo", version: "0.3.0" };
@@ -75,6 +76,7 @@ export class Node extends Core {
   readonly failures: Failures = new Failures(this);
   private readonly reports: Reports = new Reports(this);
   private readonly arrears: Arrears = new Arrears(this.consensus);
+  private readonly saying: Saying = new Saying(this);
   private readonly pruning = new Pruning(this.store, SHARES.pruning);
   divergence?: Divergence;
   /** Set if a signer holds the keys. */
@@ -197,12 +199,18 @@ export class Node extends Core {
       }
       this.isInEffect = false;
       clearTimeout(this.timer);
-      const { slots, clock, wakeTimer = 0 } = this.consensus;
+      const { slots, clock, splitEndsAtTimer } = this.consensus;
       const toNextWindow = slots.width - (clock.millisIntoSlot % slots.width);
       const toNextSlot = slots.millis - clock.millisIntoSlot;
-      const toPrecommit = Math.max(wakeTimer + slots.millis - clock.timer, 0) || Infinity;
+      const toPrecommit = Math.max(splitEndsAtTimer - clock.timer, 0) || Infinity;
       const restMillis = Math.min(Math.max(slots.T / 10, SHORT_REST_MILLIS), LONG_REST_MILLIS);
-      const sleepMillis = Math.min(toNextWindow, toNextSlot, toPrecommit, restMillis);
+      const sleepMillis = Math.min(
+        toNextWindow,
+        toNextSlot,
+        toPrecommit,
+        this.saying.restMillis,
+        restMillis,
+      );
       this.timer = setTimeout(() => this.wake(), sleepMillis);
       this.time.reportSittingOut(clock);
       this.publish();

@@ -88,8 +88,10 @@ export class PairClaimant extends Claimant {
     return signer.admitted || signer.log.exceedsTerm(admittedBy) ? admittedBy : signer.log.term;
   }
 
-  override hasWaitedToSeal(): boolean {
-    return (this.signer.admitted && this.admittedBy === this.covered) || super.hasWaitedToSeal();
+  override hasWaitedToSeal(slot: number): boolean {
+    return (
+      (this.signer.admitted && this.admittedBy === this.covered) || super.hasWaitedToSeal(slot)
+    );
   }
 
   /** A node is not told of a launch. */

@@ -4,6 +4,7 @@ import { Challenge, Hash, Header, Key, Signature, Slot } from "./block.js";
 import { blake2b } from "../crypto.js";
 import {
   ascending,
+  bool,
   nonEmpty,
   toHex,
   encode,
@@ -67,6 +68,12 @@ export const textOf = ({ setId, round, slot, head, challenge, standing }: Beat) 
 export type Heartbeat = Decoded<typeof Heartbeat>;
 export const Heartbeat = writtenOnce(struct({ ...beat, key: Key, signature: Signature }));
 
+const saying = { slot: Slot, isAble: bool };
+
+/** B8.1 */
+export type Word = Decoded<typeof Word>;
+export const Word = struct({ ...saying, key: Key, signature: Signature });
+
 export const MAX_ROLL = 2000;
 
 /** S7.3 */
@@ -94,6 +101,7 @@ export type Justification = Decoded<typeof Justification>;
 export const Justification = writtenOnce(justificationWith(Header));
 
 const BeatMessage = prefixed("tessera/beat", struct({ genesisHash: Hash, ...beat }));
+const WordMessage = prefixed("tessera/word", struct({ genesisHash: Hash, ...saying }));
 const PeerMessage = prefixed("tessera/peer", struct({ genesisHash: Hash, identity: Key }));
 
 /** Hundreds of votes in a row are for one ballot. */
@@ -109,6 +117,10 @@ export function voteMessage(vote: Ballot): Buffer {
 
 export function heartbeatMessage(genesisHash: Hash, beat: Beat) {
   return encode(BeatMessage, { genesisHash, ...beat });
+}
+
+export function wordMessage(genesisHash: Hash, word: Pick<Word, "slot" | "isAble">): Buffer {
+  return encode(WordMessage, { genesisHash, ...word });
 }
 
 export function peerMessage(genesisHash: Hash, identity: Key): Buffer {

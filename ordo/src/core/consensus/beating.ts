@@ -81,7 +81,7 @@ function valueToSend(
   if (mayWait && !node.rolls.toMake(signer.key, slot)) return undefined;
   if (!signer.admitted) return own;
   const lagSlots = Math.max(clock.slot - tree.finalized.header.slot, clock.finalityAge);
-  return clock.isAheadOfConfirmed || lagSlots >= slots.inSlots(RENEW_UNITS)
+  return clock.isAheadOfConfirmed(clock.slot) || lagSlots >= slots.inSlots(RENEW_UNITS)
     ? ZERO_CHALLENGE
     : undefined;
 }

@@ -128,8 +128,8 @@ export abstract class Claimant {
   }
 
   /** S5 */
-  hasWaitedToSeal(): boolean {
-    const { timer, slot } = this.node.clock;
+  hasWaitedToSeal(slot: number): boolean {
+    const { timer } = this.node.clock;
     return timer >= (this.waitUntilTimer ?? Infinity) && slot > this.barredToSlot;
   }
 

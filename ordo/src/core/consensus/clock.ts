@@ -65,9 +65,9 @@ export class Clock {
     return this.timer + this.confirmedOffset;
   }
 
-  /** Whether the current slot starts more than S4's `AHEAD` after the confirmed clock. */
-  get isAheadOfConfirmed(): boolean {
-    return this.slots.start(this.slot) > this.confirmed + AHEAD_UNITS * this.slots.U;
+  /** Whether a slot starts more than S4's `AHEAD` after the confirmed clock. */
+  isAheadOfConfirmed(slot: number): boolean {
+    return this.slots.start(slot) > this.confirmed + AHEAD_UNITS * this.slots.U;
   }
 
   /** S2: no process that had ended when the timer read so can have signed for that slot. */

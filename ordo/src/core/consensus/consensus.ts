@@ -4,8 +4,8 @@
  */
 
 import type { Challenge, Header, Key, UnsealedHeader } from "../codec/block.js";
-import { heartbeatMessage, PRECOMMIT, voteMessage } from "../codec/votes.js";
-import type { Heartbeat, Justification, Roll, Vote } from "../codec/votes.js";
+import { heartbeatMessage, PRECOMMIT, voteMessage, wordMessage } from "../codec/votes.js";
+import type { Heartbeat, Justification, Roll, Vote, Word } from "../codec/votes.js";
 import { verify } from "../crypto.js";
 import type { Signer } from "../signing/signer.js";
 import type { Claimant } from "./claimant.js";
@@ -95,6 +95,7 @@ export class Consensus {
   /** F6 */
   heights = { h0: 0, h1: -1, h2: -1 };
   wakeTimer?: number;
+  ghostTimer?: number;
   /** S13.2: since when it has heard t members, and the keys whose votes it has heard until then. */
   heardAtTimer?: number;
   private readonly voters = new Set<Key>();
@@ -135,7 +136,11 @@ export class Consensus {
     this.clock = new Clock(this.slots, start.wallMillis);
     this.challenge = start.challenge;
     this.takeSigners(signers);
-    this.turns = new Turns(this.clock, () => this.set.t);
+    this.turns = new Turns(
+      this.clock,
+      () => this.set.t,
+      (key) => !!this.signer(key),
+    );
     this.tree = new BlockTree(genesis, this.clock, this.turns, chain.finalized, chain.set.keys);
     this.expiry = new Expiry(this.clock, this.tree, start.trust);
     if (chain.highSlot) this.clock.resumeAt(chain.highSlot);
@@ -218,6 +223,11 @@ export class Consensus {
 
   get slot(): number {
     return this.clock.slot;
+  }
+
+  /** F9's rule 13: when it stops waiting for the prevotes that would settle a split. */
+  get splitEndsAtTimer(): number {
+    return (this.ghostTimer ?? Infinity) + Math.floor(this.slots.U / 10);
   }
 
   /** S9, F12 */
@@ -306,6 +316,23 @@ export class Consensus {
     return true;
   }
 
+  /** All of B8.1 but the signature. */
+  wantsWord(word: Word): boolean {
+    const { slot, slots, tree, turns } = this;
+    turns.keepTime();
+    const isComing = slot >= 0 && word.slot > slot && word.slot <= slot + slots.perUnit;
+    if (!isComing || !turns.words.isNews(word)) return false;
+    return tree.authorsOn(tree.head, word.slot).includes(word.key);
+  }
+
+  /** Returns false for a bad signature. */
+  takeWord(word: Word): boolean {
+    if (!this.wantsWord(word)) return true;
+    if (!verify(word.key, wordMessage(this.genesis.hash, word), word.signature)) return false;
+    this.turns.words.hold(word);
+    return true;
+  }
+
   private isSigned(beat: Heartbeat): boolean {
     return verify(beat.key, heartbeatMessage(this.genesis.hash, beat), beat.signature);
   }
@@ -357,7 +384,7 @@ export class Consensus {
     this.rounds.enter(round);
     const { h0, h1 } = this.heights;
     this.heights = { h0: this.tree.finalized.header.number, h1: h0, h2: h1 };
-    this.wakeTimer = undefined;
+    this.wakeTimer = this.ghostTimer = undefined;
   }
 
   /** S14, S15 */
@@ -395,7 +422,7 @@ export class Consensus {
   }
 
   private changeSet(next: ValidatorSet): void {
-    this.turns.noteSetChange();
+    this.turns.noteSetChange((key) => next.has(key));
     for (const signer of this.signers) {
       // An earlier run may have voted in the new set (S8.1).
       if (signer.resumed?.isCleared === false) signer.fallSilent();
@@ -410,7 +437,7 @@ export class Consensus {
   /** On starting, and on changing set (F6, S3.2). */
   private openSet(): void {
     this.heights = { h0: this.tree.finalized.header.number, h1: -1, h2: -1 };
-    this.wakeTimer = undefined;
+    this.wakeTimer = this.ghostTimer = undefined;
     for (const vote of this.savedRounds?.votes ?? []) this.hold(vote, true);
     for (const signer of this.signers) {
       const ballots = signer.log.votes.filter(({ setId, round }) => {

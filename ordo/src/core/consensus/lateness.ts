@@ -21,9 +21,10 @@ export function awaitsRival(node: View, candidate: TreeBlock): boolean {
 }
 
 /** A backup's block, or one that passes over a slot, until the next turn. */
-function mayGetRival({ clock, slots, tree }: View, { author, header, parent }: TreeBlock): boolean {
+function mayGetRival({ clock, slots, tree }: View, block: TreeBlock): boolean {
+  const { header, parent } = block;
   if (header.slot !== clock.slot || !parent) return false;
-  const turn = tree.turnOf(author, parent);
+  const turn = tree.turnOf(block);
   const mayLose = turn > 0 || parent.header.slot < header.slot - 1;
   return mayLose && clock.now < slots.window(header.slot, turn + 1);
 }

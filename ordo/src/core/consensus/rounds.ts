@@ -74,6 +74,11 @@ export class Rounds {
     return this.stage(round, PREVOTE).bestSupportedBy(this.set.t);
   }
 
+  /** How many members support it among the prevotes. */
+  support(block: TreeBlock, round: number): number {
+    return this.stage(round, PREVOTE).tally.supporting(block);
+  }
+
   estimate(round: number): TreeBlock {
     const precommits = this.stage(round, PRECOMMIT).tally;
     for (const block of this.ghost(round)?.chain() ?? []) {

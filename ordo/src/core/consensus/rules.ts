@@ -29,7 +29,18 @@ const FIRED: Firing = [];
 /** Rules 1 to 4. No other fires while F has expired (F12). */
 const FINALITY: Rule[] = [confirm, mark, diverge, finalize];
 const COMING_BACK: Rule[] = [claim, tellRejoined, beat, resume, clear];
-const RULES = [...FINALITY, jump, ...COMING_BACK, author, wake, propose, prevote, precommit, leave];
+const RULES = [
+  ...FINALITY,
+  jump,
+  ...COMING_BACK,
+  author,
+  wake,
+  sight,
+  propose,
+  prevote,
+  precommit,
+  leave,
+];
 /** Rules 6 to 13 wait while the signer reads the chain (G13.1), and in arrears (N13). */
 const FOLLOWING = [...FINALITY, jump, leave];
 
@@ -159,10 +170,13 @@ function mayAuthor(node: Consensus, duty: Duty): boolean {
 }
 
 /** Backups wait longer for a block that is on its way, and while finality lags. */
-function isTurnOf({ tree, clock, slots }: Consensus, { signer, parent, slot }: Duty): boolean {
-  const turn = tree.turnOf(signer.key, parent);
-  const isAwaited = ({ header, status, author }: TreeBlock) =>
-    header.slot === slot && status === "header" && tree.turnOf(author, parent) < turn;
+function isTurnOf(
+  { tree, turns, clock, slots }: Consensus,
+  { signer, parent, slot }: Duty,
+): boolean {
+  const turn = turns.order(tree.authorsOn(parent)).indexOf(signer.key);
+  const isAwaited = (child: TreeBlock) =>
+    child.header.slot === slot && child.status === "header" && tree.turnOf(child) < turn;
   const bodyMillis = parent.children.some(isAwaited) ? Math.floor((3 * slots.width) / 2) : 0;
   const isLagging = parent.header.number > tree.finalized.header.number + slots.perUnit;
   const lagMillis = isLagging ? Math.floor((turn * slots.U) / 3) : 0;
@@ -197,6 +211,13 @@ function wake(node: Consensus): Firing | undefined {
   const isNew = (block?: TreeBlock) => block?.status === "valid" && block !== tree.finalized;
   if (!isNew(rounds.candidate()) && !isNew(rounds.ghost(rounds.current))) return undefined;
   node.wakeTimer = node.clock.timer;
+  return FIRED;
+}
+
+/** The second case of Wake. */
+function sight(node: Consensus): Firing | undefined {
+  if (node.ghostTimer !== undefined || !node.rounds.ghost(node.rounds.current)) return undefined;
+  node.ghostTimer = node.clock.timer;
   return FIRED;
 }
 
@@ -245,7 +266,7 @@ function precommit(node: Consensus): Firing | undefined {
     rounds.isSettled(round, PREVOTE) ||
     hasWaited(node, 4 * node.slots.T) ||
     // With short slots, prevotes often split between a block and its parent.
-    (tree.finalized.header.number > node.heights.h2 && hasWaited(node, node.slots.millis)) ||
+    (tree.finalized.header.number > node.heights.h2 && node.clock.timer >= node.splitEndsAtTimer) ||
     (isAdvancing && rounds.childrenOpposed(ghost, round, PREVOTE, node.set.f + 1));
   return isDue ? vote(node, signers, PRECOMMIT, ghost) : undefined;
 }

@@ -7,16 +7,21 @@ import type { Consensus, Duty } from "./consensus.js";
 import { comparePositions } from "./set.js";
 import { LEASE_UNITS } from "./slots.js";
 
-export function maySeal(node: Consensus, { signer, parent, slot }: Duty): boolean {
+export function maySeal(node: Consensus, duty: Duty): boolean {
+  return duty.slot === node.slot && wouldSeal(node, duty);
+}
+
+/** As if that were the current slot. */
+export function wouldSeal(node: Consensus, { signer, parent, slot }: Omit<Duty, "rank">): boolean {
   const { clock, rounds } = node;
   const claimant = signer.claimant!;
-  if (slot !== clock.slot || !clock.isNew(slot) || !signer.log.allowsSlot(slot)) return false;
+  if (!clock.isNew(slot) || !signer.log.allowsSlot(slot)) return false;
   if (!signer.voting || signer.standingAt(node) === UNTRUSTED) return false;
-  if (!claimant.hasWaitedToSeal() || signer.isListening(node)) return false;
+  if (!claimant.hasWaitedToSeal(slot) || signer.isListening(node)) return false;
   if (claimant.isFenced(parent)) return false;
   // Headers are enough to follow the rounds, so the position alone does not show that it is behind.
   if (!node.caughtUp && rounds.estimate(rounds.current - 1).status !== "valid") return false;
-  if (clock.isAheadOfConfirmed) return false;
+  if (clock.isAheadOfConfirmed(slot)) return false;
   return isInLease(node, slot) || isBacked(node);
 }
 

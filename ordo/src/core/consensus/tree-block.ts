@@ -20,8 +20,8 @@ export class TreeBlock {
   isOwn = false;
   /** The set that authors this block's children (B2). */
   nextAuthors: Key[] = [];
-  /** Those of them that were drawn for the last slot that was asked about. */
-  drawn?: { slot: number; authors: Key[] };
+  /** Those of them that were drawn for the last few slots that were asked about. */
+  drawn?: Map<number, Key[]>;
   /** The highest votable block on this block's chain (F3). */
   votable: TreeBlock = this;
   /** The lowest change block strictly between F and this block. */

@@ -264,6 +264,7 @@ export class BlockTree {
     this.tips.add(block);
     this.noteLive(block);
     this.unexecuted.add(block);
+    this.turns.noteBlock(block.author, header.slot);
     this.version++;
     this.applyVerdicts(block);
     return true;
@@ -322,27 +323,27 @@ export class BlockTree {
     this.head = this.bestValidFrom(this.finalized);
   }
 
-  /** The current slot's authors for a child of `parent`, by rank. */
-  authorsOn(parent: TreeBlock): Key[] {
-    const { slot } = this.clock;
-    if (parent.drawn?.slot !== slot)
-      parent.drawn = {
-        slot,
-        authors: authors(this.genesis, parent.nextAuthors, parent.header, slot),
-      };
-    return parent.drawn.authors;
+  /** The authors of the current slot, or of one just ahead, for a child of `parent`, by rank. */
+  authorsOn(parent: TreeBlock, slot = this.clock.slot): Key[] {
+    const drawn = (parent.drawn ??= new Map());
+    if (!drawn.has(slot)) {
+      if (drawn.size > this.clock.slots.perUnit) drawn.clear();
+      drawn.set(slot, authors(this.genesis, parent.nextAuthors, parent.header, slot));
+    }
+    return drawn.get(slot)!;
   }
 
-  /** B8, in the current slot. */
-  turnOf(author: Key, parent: TreeBlock): number {
-    return this.turns.order(this.authorsOn(parent)).indexOf(author);
+  /** B8, for a live block of the current slot. */
+  turnOf({ author, parent }: TreeBlock): number {
+    return this.turns.ofBlock(author, this.authorsOn(parent!));
   }
 
   /** A block of another slot has no turn, but is early exactly until that slot starts. */
-  private opensMillis({ header: { slot }, author, parent }: TreeBlock): number {
+  private opensMillis(block: TreeBlock): number {
+    const { slot } = block.header;
     return this.clock.slots.window(
       slot,
-      slot === this.clock.slot && !this.turns.hasRested ? this.turnOf(author, parent!) : 0,
+      slot === this.clock.slot && !this.turns.hasRested ? this.turnOf(block) : 0,
     );
   }
 

@@ -1,8 +1,9 @@
-/** Which keys were heard to vote lately, so that they author first in this slot (B8). */
+/** Which keys author first in this slot: those that say they are able, or have voted lately (B8). */
 
 import type { Key } from "../codec/block.js";
 import type { Clock } from "./clock.js";
 import { LEASE_UNITS } from "./slots.js";
+import { Words } from "./words.js";
 
 /** A key that has come back votes, but may not seal for `LEASE` after its admission, which takes U. */
 const RETURNING_UNITS = LEASE_UNITS + 1;
@@ -10,6 +11,9 @@ const RETURNING_UNITS = LEASE_UNITS + 1;
 export class Turns {
   /** Undefined while all count as heard. */
   private heard?: Set<Key>;
+  private readonly isHeard = (key: Key) => this.heard?.has(key) !== false;
+  private isExpected = this.isHeard;
+  readonly words = new Words();
   /** A span lasts as long as the current slot stays the same. This counts them. */
   private span = 0;
   /** The last span in which each key was heard. */
@@ -26,6 +30,7 @@ export class Turns {
   constructor(
     private readonly clock: Clock,
     private readonly threshold: () => number,
+    private readonly isOwn: (key: Key) => boolean,
   ) {}
 
   hear(key: Key): void {
@@ -44,17 +49,36 @@ export class Turns {
     this.silentSlots.set(key, this.clock.slot);
   }
 
-  /** Nodes enter a set at different times, and so would differ on whom they heard. */
-  noteSetChange(): void {
+  /** For each block that becomes live. */
+  noteBlock(author: Key, slot: number): void {
     this.keepTime();
+    if (slot >= this.clock.slot) this.words.noteBlock(author, slot);
+  }
+
+  /** Nodes enter a set at different times, and so would differ on whom they heard. */
+  noteSetChange(isMember: (key: Key) => boolean): void {
+    this.keepTime();
+    this.words.keepSpeakers(isMember);
     this.spoiledSpan = this.span;
   }
 
-  /** The current slot's authors, given by rank, in the order of their turns. */
-  order(authors: Key[]): Key[] {
+  /** A slot's authors, given by rank, in the order of their turns. For a later slot it is a forecast. */
+  order(authors: Key[], slot = this.clock.slot): Key[] {
     this.keepTime();
-    const isUnheard = (key: Key) => Number(this.heard?.has(key) === false);
-    return authors.toSorted((a, b) => isUnheard(a) - isUnheard(b));
+    const isExpected =
+      slot === this.slot ? this.isExpected : this.words.expectedIn(slot, this.isHeard, this.isOwn);
+    return this.orderBy(isExpected, authors);
+  }
+
+  /** The turn of that author's block. A word that is lost or late never makes it wait. */
+  ofBlock(author: Key, authors: Key[]): number {
+    const orders = [this.order(authors), this.orderBy(this.isHeard, authors)];
+    return Math.min(...orders.map((order) => order.indexOf(author)));
+  }
+
+  private orderBy(isExpected: (key: Key) => boolean, authors: Key[]): Key[] {
+    const group = (key: Key) => (isExpected(key) ? 0 : this.isHeard(key) ? 1 : 2);
+    return authors.toSorted((a, b) => group(a) - group(b));
   }
 
   /** Whenever the clock may have moved. */
@@ -73,6 +97,8 @@ export class Turns {
       if (silentSlot < firstSlot) this.silentSlots.delete(key);
       else this.heard?.delete(key);
     }
+    this.words.keepSlots(slot, slot + this.clock.slots.perUnit);
+    this.isExpected = this.words.expectedIn(slot, this.isHeard, this.isOwn);
     this.slot = slot;
   }
 }

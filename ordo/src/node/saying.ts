@@ -1,0 +1,101 @@
+/** Each coming author among the node's keys says whether it is able to author in time (B8.1). */
+
+import type { Hash } from "../core/codec/block.js";
+import { wordMessage } from "../core/codec/votes.js";
+import { wouldSeal } from "../core/consensus/seals.js";
+import type { TreeBlock } from "../core/consensus/tree-block.js";
+import type { Signer } from "../core/signing/signer.js";
+import type { Core } from "./core.js";
+
+/** It does not keep up while so many of the last blocks were slow. */
+const [SLOW_BLOCKS, LAST_BLOCKS] = [3, 8];
+
+type Host = Pick<Core, "consensus" | "on" | "emit" | "sign">;
+
+export class Saying {
+  /** The others' blocks that have no verdict, and the timer when each became whole. */
+  private readonly whole = new Map<Hash, { block: TreeBlock; atTimer: number }>();
+  private readonly wereSlow: boolean[] = [];
+  private said: { signer: Signer; slot: number }[] = [];
+
+  constructor(private readonly node: Host) {
+    const { clock, tree } = node.consensus;
+    node.on("whole", ({ hash }) => {
+      const block = tree.live.get(hash);
+      if (block) this.whole.set(hash, { block, atTimer: clock.timer });
+    });
+    node.on("changed", () => this.noteVerdicts());
+    node.on("settled", () => this.sayWhatIsDue());
+  }
+
+  /** Until the next slot's words are due. */
+  get restMillis(): number {
+    const { clock, signers, slots } = this.node.consensus;
+    if (signers.length === 0) return Infinity;
+    return slots.start(this.lastSlotDue + 1) - this.leadMillis - clock.now;
+  }
+
+  private get leadMillis(): number {
+    return Math.floor(this.node.consensus.slots.U / 3);
+  }
+
+  private get lastSlotDue(): number {
+    const { clock, slots } = this.node.consensus;
+    return slots.at(clock.now + this.leadMillis);
+  }
+
+  private noteVerdicts(): void {
+    const { tree } = this.node.consensus;
+    for (const [hash, { block, atTimer }] of this.whole) {
+      if (tree.unexecuted.has(block)) continue;
+      this.whole.delete(hash);
+      if (block.status === "valid") this.wereSlow.push(this.isSlow(block, atTimer));
+      if (this.wereSlow.length > LAST_BLOCKS) this.wereSlow.shift();
+    }
+  }
+
+  /** It took long here, and others were quicker, so it was not merely heavy. */
+  private isSlow(block: TreeBlock, wholeAtTimer: number): boolean {
+    const { clock, rounds, set, slots, tree } = this.node.consensus;
+    if (clock.timer - wholeAtTimer <= Math.min(0.4 * slots.millis, slots.T / 2)) return false;
+    const isDecided = tree.marks.has(block) || tree.finalized.header.number >= block.header.number;
+    const support = [0, 1].map((back) => rounds.support(block, rounds.current - back));
+    return isDecided || Math.max(...support) > set.f;
+  }
+
+  private get keepsUp(): boolean {
+    return (
+      !this.node.consensus.isInArrears &&
+      this.wereSlow.filter(Boolean).length < SLOW_BLOCKS &&
+      ![...this.whole.values()].some((it) => this.isSlow(it.block, it.atTimer) && it.block.isReady)
+    );
+  }
+
+  private sayWhatIsDue(): void {
+    const { diverged, expiry, signers, slot: current, tree } = this.node.consensus;
+    if (signers.length === 0 || current < 0 || diverged || expiry.hasExpired) return;
+    this.said = this.said.filter(({ slot }) => slot > current && slot <= this.lastSlotDue);
+    for (let slot = current + 1; slot <= this.lastSlotDue; slot++) {
+      for (const key of tree.authorsOn(tree.head, slot)) {
+        const signer = this.node.consensus.signer(key);
+        const isSaid = this.said.some((it) => it.signer === signer && it.slot === slot);
+        if (signer?.voting && !isSaid) void this.say(signer, slot);
+      }
+    }
+  }
+
+  private async say(signer: Signer, slot: number): Promise<void> {
+    const { consensus } = this.node;
+    const { clock, genesis, slots, tree } = consensus;
+    this.said.push({ signer, slot });
+    const isAble =
+      slots.start(slot) - clock.now >= Math.floor(slots.U / 5) &&
+      wouldSeal(consensus, { signer, parent: tree.head, slot }) &&
+      this.keepsUp;
+    const signature = await this.node.sign(signer.key, wordMessage(genesis.hash, { slot, isAble }));
+    const word = signature && { slot, isAble, key: signer.key, signature };
+    if (!word || !consensus.wantsWord(word)) return;
+    consensus.turns.words.hold(word);
+    this.node.emit("word", word);
+  }
+}

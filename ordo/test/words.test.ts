@@ -1,0 +1,124 @@
+/** What a running node says of its coming turns, and whose words it passes on (B8.1, N8.1). */
+
+import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
+import { test } from "node:test";
+import { setImmediate as breathe } from "node:timers/promises";
+import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Key } from "../src/core/codec/block.js";
+import { PREVOTE, voteMessage, wordMessage, type Word } from "../src/core/codec/votes.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { authors } from "../src/core/execution/schedule.js";
+import { SigningLog } from "../src/core/signing/log.js";
+import { Signer } from "../src/core/signing/signer.js";
+import { withFeatures } from "../src/network/features.js";
+import type { Core } from "../src/node/core.js";
+import { Saying } from "../src/node/saying.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { dialler } from "./stranger.js";
+import { member, Testnet, until } from "./testnet.js";
+
+const members = [0, 1, 2, 3].map(member);
+const keys = members.map(({ key }) => key);
+const timings = { gossipMillis: 500, widthMillis: 300, heardMillis: 1000 };
+const genesis = genesisHeader({ ...FULL_PRESET, slotMillis: 300, timings }, ZERO_HASH, keys);
+
+/** Member 0, which like the others is an author of every slot. */
+function start() {
+  const start = { wallMillis: -2000, challenge: ZERO_CHALLENGE, isLaunch: true, isAdmitted: true };
+  const signer = new Signer(members[0], new SigningLog(keys[0]));
+  const consensus = new Consensus(genesis, emptyChain(genesis), [signer], start);
+  const sign = async (_: Key, message: Buffer) => members[0].sign(message);
+  const node = Object.assign(new EventEmitter(), { consensus, sign }) as unknown as Core;
+  new Saying(node);
+  const { clock, set, tree } = consensus;
+
+  async function saysAt(millis: number): Promise<string[]> {
+    const said: string[] = [];
+    node.removeAllListeners("word").on("word", (it) => said.push(`${it.slot} ${it.isAble}`));
+    clock.advance(millis, millis + 2000);
+    node.emit("changed");
+    node.emit("settled");
+    await breathe();
+    return said;
+  }
+
+  /** A child of the head becomes whole, and so many others prevote it. */
+  function receive(slot: number, prevotes: number) {
+    const parent = tree.head.header;
+    const author = members[keys.indexOf(authors(genesis, keys, parent, slot)[0])];
+    const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank: 0 };
+    const header = sealHeader({ ...genesis, ...place, announcement: null }, author);
+    tree.add(header, "whole");
+    tree.place();
+    node.emit("whole", header, []);
+    consensus.enterRound(header.number);
+    const target = { targetHash: header.hash, targetNumber: header.number };
+    const ballot = { ...target, kind: PREVOTE, round: header.number, setId: set.id };
+    for (const pair of members.slice(1, 1 + prevotes)) {
+      consensus.takeVote({ ...ballot, key: pair.key, signature: pair.sign(voteMessage(ballot)) });
+    }
+    return header;
+  }
+  return { tree, signer, saysAt, receive };
+}
+
+test("a key says one word for a slot, U/3 ahead, and is not able if that is late", async () => {
+  const { saysAt } = start();
+  assert.deepEqual(await saysAt(266), ["1 false"]);
+  assert.deepEqual(await saysAt(267), ["2 true"]);
+  assert.deepEqual(await saysAt(400), []);
+});
+
+test("nor if it could not seal", async () => {
+  const { saysAt, signer } = start();
+  signer.log.slotFloor = 2;
+  assert.deepEqual([await saysAt(300), await saysAt(600)], [["2 false"], ["3 true"]]);
+});
+
+test("nor while it is slow over a block, unless the others are too", async () => {
+  for (const [prevotes, word] of [[1, "3 true"] as const, [2, "3 false"] as const]) {
+    const { saysAt, receive } = start();
+    await saysAt(400);
+    receive(1, prevotes);
+    assert.deepEqual(await saysAt(600), [word]);
+  }
+});
+
+test("nor after three slow blocks among the last eight", async () => {
+  const { saysAt, receive, tree } = start();
+  const said = [];
+  for (let slot = 1; slot <= 9; slot++) {
+    await saysAt(300 * slot + 10);
+    const header = receive(slot, 2);
+    tree.add(header, "valid");
+    await saysAt(300 * slot + (slot <= 3 ? 200 : 100));
+    said.push(Number((await saysAt(300 * slot + 270))[0].endsWith("true")));
+  }
+  assert.equal(said.join(""), "110000001");
+});
+
+test("words go to the peers that know them, and a forger is dropped", async (context) => {
+  const net = new Testnet(4, { slotMillis: 300, timings });
+  context.after(() => net.close());
+  const node = net.addTrusted([0, 1, 2]).start();
+  await node.finalizesMore();
+  const call = (client = withFeatures("test")) => dialler(net.genesis)(node, { client });
+  const [sender, taker, old] = [await call(), await call(), await call(Buffer.from("old +7"))];
+  function wordOf(signer: number, isAble: boolean): Word {
+    const slot = taker.all("words").at(-1)!.words[0].slot + 2;
+    const signature = members[signer].sign(wordMessage(net.genesis.hash, { slot, isAble }));
+    return { slot, isAble, key: keys[3], signature };
+  }
+  const heard = (caller: typeof taker) => caller.all("words").flatMap(({ words }) => words);
+  await until("it says that it is able", () => heard(taker).some(({ isAble }) => isAble));
+  await until("it passes a word on", () => {
+    sender.peer.send({ type: "words", words: [wordOf(3, false)] });
+    return heard(taker).some(({ key }) => key === keys[3]);
+  });
+  assert.ok(!heard(sender).some(({ key }) => key === keys[3]));
+  assert.deepEqual(heard(old), []);
+  await until("the forger is dropped", () => {
+    sender.peer.send({ type: "words", words: [wordOf(2, true)] });
+    return sender.peer.closedBy;
+  });
+});
