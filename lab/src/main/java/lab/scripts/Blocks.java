@@ -1,6 +1,5 @@
 package lab.scripts;
 
-import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import kestrel.protocol.block.ScheduleSeed;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Word;
 import lab.Dice;
 import lab.scripts.Chain.Link;
 import org.jspecify.annotations.Nullable;

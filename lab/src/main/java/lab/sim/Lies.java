@@ -1,7 +1,5 @@
 package lab.sim;
 
-import kestrel.protocol.vote.Word;
-import kestrel.protocol.wire.Words;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -28,6 +26,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.AskEcho;
 import kestrel.protocol.wire.Blocks;
@@ -52,6 +51,7 @@ import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
+import kestrel.protocol.wire.Words;
 import lab.Dice;
 
 /**
@@ -114,7 +114,9 @@ final class Lies {
           new Words(
               words.stream()
                   .map(word ->
-                      forges ? new Word(word.slot(), !word.isAble(), word.author(), word.signature()) : word)
+                      forges
+                          ? new Word(word.slot(), !word.isAble(), word.author(), word.signature())
+                          : word)
                   .limit(1 + dice.nextInt(words.size()))
                   .toList());
       case Roll roll ->

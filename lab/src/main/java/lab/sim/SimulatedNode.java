@@ -1,6 +1,5 @@
 package lab.sim;
 
-import kestrel.protocol.wire.Words;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -44,6 +43,7 @@ import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Words;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
 import kestrel.signer.Signer;
@@ -549,7 +549,8 @@ final class SimulatedNode {
     Scenario scenario = world.scenario;
     return new NetworkSettings(
         machine.identity,
-        Feature.append("kestrel", knowsWords() ? Set.of(Feature.ROLLS, Feature.WORDS) : Set.of(Feature.ROLLS)),
+        Feature.append(
+            "kestrel", knowsWords() ? Set.of(Feature.ROLLS, Feature.WORDS) : Set.of(Feature.ROLLS)),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

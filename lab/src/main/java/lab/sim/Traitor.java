@@ -1,7 +1,5 @@
 package lab.sim;
 
-import kestrel.protocol.vote.Word;
-import kestrel.protocol.wire.Words;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -28,6 +26,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
@@ -38,6 +37,7 @@ import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Words;
 import lab.Dice;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package kestrel.engine;
 
-import kestrel.protocol.vote.Word;
-import kestrel.protocol.wire.Words;
-import kestrel.engine.gossip.WordGossip;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -32,6 +29,7 @@ import kestrel.engine.gossip.VoteFetch;
 import kestrel.engine.gossip.VoteGossip;
 import kestrel.engine.gossip.VoteSources;
 import kestrel.engine.gossip.WantsBeacon;
+import kestrel.engine.gossip.WordGossip;
 import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
@@ -50,6 +48,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
@@ -73,6 +72,7 @@ import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
+import kestrel.protocol.wire.Words;
 
 /** The wire protocol as one state machine: it hands each event to the part that it concerns. */
 public final class MessageRouter {

@@ -81,7 +81,9 @@ class IdleKeysTest {
 
   private boolean hasClaim() {
     while (!story.take(Effect.Sign.class).isEmpty()) {
-      story.handle(new Event.Signed(new SigningResult(List.of(), List.of(), List.of(), List.of(), List.of())));
+      story.handle(
+          new Event.Signed(
+              new SigningResult(List.of(), List.of(), List.of(), List.of(), List.of())));
     }
     return !story.engine.consensus().unechoedClaims().isEmpty();
   }

@@ -1,6 +1,5 @@
 package kestrel.signer;
 
-import kestrel.protocol.vote.Word;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,17 @@ import org.jspecify.annotations.Nullable;
 public final class Signer implements StatementSigner, AutoCloseable {
   /** The messages that need no log (E8), by prefix, with the bytes that follow the genesis hash. */
   private static final Map<String, Integer> STATEMENTS =
-      Map.of("tessera/beat", 73, "tessera/word", 9, "tessera/peer", 32, "tessera/draw", 8, "tessera/here", 36);
+      Map.of(
+          "tessera/beat",
+          73,
+          "tessera/word",
+          9,
+          "tessera/peer",
+          32,
+          "tessera/draw",
+          8,
+          "tessera/here",
+          36);
 
   private final Map<Key, SigningKey> secrets;
   private final SlashingProtection logs;
@@ -264,7 +274,8 @@ public final class Signer implements StatementSigner, AutoCloseable {
         case SigningRequest.SignBeat(Key key, Beat beat) ->
             heartbeats.add(new Heartbeat(beat, key, sign(key, beat.message(logs.genesisHash()))));
         case SigningRequest.SignWord(Key key, long slot, boolean isAble) ->
-            words.add(new Word(slot, isAble, key, sign(key, Word.message(genesisHash(), slot, isAble))));
+            words.add(
+                new Word(slot, isAble, key, sign(key, Word.message(genesisHash(), slot, isAble))));
         case SigningRequest.Trust _,
             SigningRequest.LogClaim _,
             SigningRequest.BeginTerm _,

@@ -1,6 +1,5 @@
 package kestrel.conformance.ops;
 
-import kestrel.protocol.vote.Word;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,6 +23,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Roll;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;

@@ -1,6 +1,5 @@
 package kestrel.conformance.ops;
 
-import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +34,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Roll;
 import kestrel.signer.Signer;

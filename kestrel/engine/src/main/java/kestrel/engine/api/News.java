@@ -1,11 +1,11 @@
 package kestrel.engine.api;
 
-import kestrel.protocol.vote.Word;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Roll;
 
 /** What consensus has come to hold since it was last asked, for gossip to pass on. */

@@ -1,6 +1,5 @@
 package kestrel.engine.api;
 
-import kestrel.protocol.vote.Word;
 import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
@@ -12,6 +11,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Roll;

@@ -1,9 +1,5 @@
 package kestrel.engine.consensus;
 
-import kestrel.protocol.vote.Word;
-import kestrel.engine.forkchoice.WordPool;
-import kestrel.engine.forkchoice.ImportPace;
-import kestrel.engine.validator.WordSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -29,11 +25,13 @@ import kestrel.engine.forkchoice.ExecutionOrder;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.ImportPace;
 import kestrel.engine.forkchoice.LateRivals;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.LiveHeaderBudget;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.forkchoice.WantedBodies;
+import kestrel.engine.forkchoice.WordPool;
 import kestrel.engine.grandpa.Finalizer;
 import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.grandpa.VotePool;
@@ -51,6 +49,7 @@ import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.SealRules;
 import kestrel.engine.validator.ShadowVoter;
 import kestrel.engine.validator.Voter;
+import kestrel.engine.validator.WordSender;
 import kestrel.engine.validator.WriteSequencer;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
@@ -69,6 +68,7 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Roll;
 import org.jspecify.annotations.Nullable;
 
@@ -636,7 +636,9 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     long dutiesMillis =
         Math.min(
-            Math.min(upcoming(authoring.nextWindowMillis(clock.nowMillis())), upcoming(speaking.dueMillis())),
+            Math.min(
+                upcoming(authoring.nextWindowMillis(clock.nowMillis())),
+                upcoming(speaking.dueMillis())),
             Math.min(upcoming(beating.patienceMillis()), upcoming(rivalsDueMillis())));
     long timersMillis =
         Math.min(

@@ -1,23 +1,24 @@
 package kestrel.engine.forkchoice;
 
 import java.util.Comparator;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which a slot's authors may build: first those that say that they are able, or
- * that never speak and have voted lately, so that a slow or dead author costs no time (B8). The order is this node's own opinion. It decides when a block stops
- * being early, and never whether it is valid.
+ * The order in which a slot's authors may build: first those that say that they are able, or that
+ * never speak and have voted lately, so that a slow or dead author costs no time (B8). The order is
+ * this node's own opinion. It decides when a block stops being early, and never whether it is
+ * valid.
  */
 public final class AuthorTurns {
   /** A key that has restarted votes long before it may seal (S5), so its votes mislead. */
@@ -109,7 +110,9 @@ public final class AuthorTurns {
     if (lastOrder == null || !lastOrder.parent.equals(parent.header)) {
       List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot);
       List<Turn> ranked =
-          IntStream.range(0, authors.size()).mapToObj(rank -> new Turn(rank, authors.get(rank))).toList();
+          IntStream.range(0, authors.size())
+              .mapToObj(rank -> new Turn(rank, authors.get(rank)))
+              .toList();
       lastOrder = new Order(parent.header, ordered(ranked, isExpected), ordered(ranked, isHeard));
     }
     return lastOrder;
@@ -117,7 +120,9 @@ public final class AuthorTurns {
 
   private List<Turn> ordered(List<Turn> ranked, Predicate<Key> goesFirst) {
     return ranked.stream()
-        .sorted(Comparator.comparingInt(turn -> goesFirst.test(turn.author) ? 0 : isHeard.test(turn.author) ? 1 : 2))
+        .sorted(
+            Comparator.comparingInt(
+                turn -> goesFirst.test(turn.author) ? 0 : isHeard.test(turn.author) ? 1 : 2))
         .toList();
   }
 

@@ -36,7 +36,8 @@ public final class ImportPace {
   public boolean keepsUp() {
     return Integer.bitCount(wereSlow) < TOO_MANY_SLOW
         && tree.blocks().stream()
-            .noneMatch(block -> block.status == BlockStatus.WHOLE && isSlow(block) && block.isReady());
+            .noneMatch(
+                block -> block.status == BlockStatus.WHOLE && isSlow(block) && block.isReady());
   }
 
   private boolean isSlow(LiveBlock block) {

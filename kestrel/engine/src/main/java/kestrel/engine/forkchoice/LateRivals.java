@@ -23,8 +23,14 @@ public record LateRivals(ChainParams params, SlotClock clock, BlockTree tree, Au
       return Long.MIN_VALUE;
     }
     int turn = turns.turnOf(candidate);
-    boolean passesAnAuthorOver = turn > 0 || candidate.parent().header.slot() < slot - 1;
-    return passesAnAuthorOver ? params.windowMillis(slot, turn + 1) : Long.MIN_VALUE;
+    long nextWindowMillis = params.windowMillis(slot, turn + 1);
+    if (turn > 0) {
+      return nextWindowMillis;
+    }
+    // A block of the slot before was sealed before this one began, so it is not far behind.
+    return candidate.parent().header.slot() < slot - 1
+        ? Math.min(nextWindowMillis, params.slotStartMillis(slot) + params.slotMillis() / 2)
+        : Long.MIN_VALUE;
   }
 
   private boolean isRivalExecuting(LiveBlock candidate) {

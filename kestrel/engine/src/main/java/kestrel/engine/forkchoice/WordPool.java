@@ -70,7 +70,8 @@ public final class WordPool {
     long slot = block.header.slot();
     if (!speakers.isEmpty() && slot >= clock.slot()) {
       LiveBlock parent = block.parent();
-      Key author = AuthorSchedule.authorOf(genesis, parent.nextAuthors, parent.header, block.header);
+      Key author =
+          AuthorSchedule.authorOf(genesis, parent.nextAuthors, parent.header, block.header);
       if (!saidFor(slot).containsKey(author)) {
         speakers.remove(author);
       }

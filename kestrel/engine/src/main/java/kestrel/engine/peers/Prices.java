@@ -1,6 +1,5 @@
 package kestrel.engine.peers;
 
-import kestrel.protocol.wire.Words;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
@@ -39,6 +38,7 @@ import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
 import kestrel.protocol.wire.WitnessAnswer;
+import kestrel.protocol.wire.Words;
 
 /**
  * What peers are charged (N4). The prices are round estimates and not readings of a clock, so the

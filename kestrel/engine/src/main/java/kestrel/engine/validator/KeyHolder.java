@@ -1,6 +1,5 @@
 package kestrel.engine.validator;
 
-import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.engine.api.Effect;
@@ -16,6 +15,7 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ public interface KeyHolder {
     /** One whose lists can be added to. */
     public static Arrivals collecting() {
       return new Arrivals(
- new ArrayList<>(),
+          new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),

@@ -252,7 +252,8 @@ public final class Voter {
   /** Members that are down will never settle split prevotes, so the wait for them is short. */
   private long precommitMillis() {
     boolean isAdvancing = tree.finalized().number() > h2;
-    return Math.min(wokeMillis + 4 * gossipMillis, isAdvancing ? ghostMillis + splitMillis : ASLEEP);
+    return Math.min(
+        wokeMillis + 4 * gossipMillis, isAdvancing ? ghostMillis + splitMillis : ASLEEP);
   }
 
   private long round() {

@@ -25,7 +25,7 @@ class ShortSlotsTest {
   @Test
   void splitPrevotesWaitATenthOfUForAMemberThatIsDown() {
     Header block = story.nextBlock();
-    story.at(story.now + Story.SLOT / 2);
+    story.at(story.now + Story.SLOT);
     long dueMillis = story.now + story.genesis.params().unitMillis() / 10;
     story.prevote(block, 1);
     story.prevote(story.genesis, 2);
@@ -73,6 +73,18 @@ class ShortSlotsTest {
     story.at(story.now + WIDTH - 1);
     assertThat(story.cast).isEmpty();
     assertThat(story.node.wakeMillis()).isEqualTo(story.now + 1);
+    story.at(story.now + 1);
+    assertThat(story.own(VoteKind.PREVOTE)).containsExactly(block.id());
+  }
+
+  @Test
+  void andNoLaterThanTheMiddleOfItsSlotIfItFollowsAnEmptyOne() {
+    story.slowDown(Effect.Build.class::isInstance);
+    story.atSlot(2);
+    Header block = story.valid(story.block(story.genesis, 2));
+
+    story.at(story.now + Story.SLOT / 2 - 1);
+    assertThat(story.cast).isEmpty();
     story.at(story.now + 1);
     assertThat(story.own(VoteKind.PREVOTE)).containsExactly(block.id());
   }

@@ -1,6 +1,5 @@
 package kestrel.engine.consensus;
 
-import kestrel.protocol.vote.Word;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +56,7 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Roll;
 import org.jspecify.annotations.Nullable;
 
@@ -688,7 +688,11 @@ final class Story {
   private SigningResult sign(List<SigningRequest> orders) {
     SigningResult out =
         new SigningResult(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     for (SigningRequest order : orders) {
       logs.computeIfPresent(order.key(), (_, log) -> log.after(order));
       switch (order) {

@@ -40,11 +40,12 @@ class WordsTest {
     story.workUntilVoting();
     assertThat(story.words).hasSizeLessThan(2);
 
-    story.work(1);
-    assertThat(story.words).isNotEmpty().noneMatch(Word::isAble);
+    story.atSlot(story.node.clock().slot() + 1);
+    assertThat(nextWord()).containsExactly(false);
 
     story.work(Story.LEASE_SLOTS + 1);
-    assertThat(story.words.getLast().isAble()).isTrue();
+    story.atSlot(story.node.clock().slot() + 1);
+    assertThat(nextWord()).containsExactly(true);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package kestrel.pair.partner;
 
-import kestrel.protocol.vote.Word;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +51,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;

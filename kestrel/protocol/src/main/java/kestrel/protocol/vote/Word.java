@@ -21,7 +21,12 @@ public record Word(long slot, boolean isAble, Key author, Signature signature)
 
   /** What its author signs (E8). */
   public static byte[] message(Hash genesisHash, long slot, boolean isAble) {
-    return new ScaleWriter().ascii("tessera/word").hash(genesisHash).u64(slot).bool(isAble).toBytes();
+    return new ScaleWriter()
+        .ascii("tessera/word")
+        .hash(genesisHash)
+        .u64(slot)
+        .bool(isAble)
+        .toBytes();
   }
 
   @Override
