@@ -329,6 +329,7 @@ public final class Consensus implements SyncView, SyncInputs {
   public void words(List<Word> batch) {
     for (Word word : batch) {
       if (words.hold(word, tree.head())) {
+        turns.noteWord();
         outbox.tell(new News.WordHeld(word));
       }
     }
@@ -735,6 +736,11 @@ public final class Consensus implements SyncView, SyncInputs {
 
   private LiveBlock headBlock() {
     return isDiverged() ? progress.notedHead() : tree.head();
+  }
+
+  /** What this node will probably be asked to build when the next slot starts, if anything. */
+  public Effect.@Nullable Build likelyBuild() {
+    return isDiverged() || !isCaughtUp() ? null : authoring.likelyBuild();
   }
 
   public Position position() {

@@ -24,8 +24,11 @@ public final class AuthorTurns {
   /** A key that has restarted votes long before it may seal (S5), so its votes mislead. */
   private static final int RETURNING_UNITS = 7;
 
-  /** One author of the current slot. */
+  /** One author of a slot. */
   public record Turn(int rank, Key author) {}
+
+  /** One author of a slot to come. */
+  public record Likely(long slot, Turn turn) {}
 
   private record Order(Header parent, List<Turn> turns, List<Turn> byVotesAlone) {}
 
@@ -52,6 +55,7 @@ public final class AuthorTurns {
   private Predicate<Key> isExpected = isHeard;
 
   private @Nullable Order lastOrder;
+  private @Nullable Order nextOrder;
   private boolean followsVotes = true;
   private boolean hasFollowedAllSlot = true;
 
@@ -91,6 +95,21 @@ public final class AuthorTurns {
     return orderAfter(parent).turns;
   }
 
+  /** Who goes first in the next slot, by what has been heard and said so far. */
+  public @Nullable Likely likelyFirstAfter(LiveBlock parent) {
+    if (slot < 0 || parent.header.slot() > slot) {
+      return null;
+    }
+    if (nextOrder == null || !nextOrder.parent.equals(parent.header)) {
+      nextOrder = inOrder(parent, slot + 1, words.guessFor(slot + 1, isHeard));
+    }
+    return new Likely(slot + 1, nextOrder.turns.getFirst());
+  }
+
+  public void noteWord() {
+    nextOrder = null;
+  }
+
   /** Of a live block of the current slot. Words may be lost, so they never make it later. */
   public int turnOf(LiveBlock block) {
     Order order = orderAfter(block.parent());
@@ -108,14 +127,16 @@ public final class AuthorTurns {
 
   private Order orderAfter(LiveBlock parent) {
     if (lastOrder == null || !lastOrder.parent.equals(parent.header)) {
-      List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, slot);
-      List<Turn> ranked =
-          IntStream.range(0, authors.size())
-              .mapToObj(rank -> new Turn(rank, authors.get(rank)))
-              .toList();
-      lastOrder = new Order(parent.header, ordered(ranked, isExpected), ordered(ranked, isHeard));
+      lastOrder = inOrder(parent, slot, isExpected);
     }
     return lastOrder;
+  }
+
+  private Order inOrder(LiveBlock parent, long at, Predicate<Key> goesFirst) {
+    List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, at);
+    List<Turn> ranked =
+        IntStream.range(0, authors.size()).mapToObj(rank -> new Turn(rank, authors.get(rank))).toList();
+    return new Order(parent.header, ordered(ranked, goesFirst), ordered(ranked, isHeard));
   }
 
   private List<Turn> ordered(List<Turn> ranked, Predicate<Key> goesFirst) {
@@ -150,6 +171,7 @@ public final class AuthorTurns {
       isExpected = words.beginSlot(isHeard);
       hasFollowedAllSlot = followsVotes;
       lastOrder = null;
+      nextOrder = null;
       slot = current;
     }
   }

@@ -93,6 +93,11 @@ public final class WordPool {
     return key -> said.getOrDefault(key, false) || (isHeard.test(key) && !spoken.contains(key));
   }
 
+  /** Who will be expected in a coming slot, if the words that are still on their way are able. */
+  Predicate<Key> guessFor(long slot, Predicate<Key> isHeard) {
+    return key -> saidFor(slot).getOrDefault(key, isHeard.test(key));
+  }
+
   private Map<Key, Boolean> saidFor(long slot) {
     return held.getOrDefault(slot, Map.of());
   }
