@@ -23,7 +23,7 @@ Each area is a folder of [`decisions/`](decisions/), and the records of past run
 | About | Entries |
 |---|---|
 | The aim | [The main job](decisions/aim/main-job-and-target.md), [the spec first](decisions/aim/spec-first.md), [why it was amended](decisions/aim/spec-amendments.md), [public formats](decisions/aim/public-formats.md), [parting the spec](decisions/aim/parting-the-spec.md) |
-| Finality | [Voting at once](decisions/finality/fast-finality.md), [backup authors](decisions/finality/backup-authors.md), [which backup goes next](decisions/finality/voters-first.md), [counting votes](decisions/finality/counting-votes.md), [how far a vote reaches](decisions/finality/reach.md), [vote gossip](decisions/finality/vote-gossip.md), [overload](decisions/finality/overload.md), [conflicting finality](decisions/finality/conflicting-finality.md) |
+| Finality | [Voting at once](decisions/finality/fast-finality.md), [backup authors](decisions/finality/backup-authors.md), [which backup goes next](decisions/finality/voters-first.md), [authors' words](decisions/finality/words.md), [counting votes](decisions/finality/counting-votes.md), [how far a vote reaches](decisions/finality/reach.md), [vote gossip](decisions/finality/vote-gossip.md), [overload](decisions/finality/overload.md), [conflicting finality](decisions/finality/conflicting-finality.md) |
 | Never signing twice | [Deleting the waits](decisions/signing/deleting-the-waits.md), [coming back](decisions/signing/coming-back.md), [freshness by challenge](decisions/signing/freshness-by-challenge.md), [wrong clocks](decisions/signing/wrong-clocks.md), [chain clocks that part](decisions/signing/parted-clocks.md), [which clock to believe](decisions/signing/confirmed-time.md), [hearing a twin](decisions/signing/twins.md), [keeping what a vote needs](decisions/signing/saved-rounds.md), [the order of signing](decisions/signing/signing-order.md), [switching and shadowing](decisions/signing/switching-and-shadowing.md), [a vote that nobody had](decisions/signing/own-votes-dropped.md), [two nodes behind one signer](decisions/signing/pairs.md), [a log in any order](decisions/signing/signing-in-any-order.md), [a node answers every wish](decisions/signing/pairs-answer-every-wish.md), [pairs against generated bugs](decisions/signing/pairs-mutants.md), [terms](decisions/signing/terms.md), [claims in pairs](decisions/signing/claims-in-pairs.md) |
 | Execution | [The program](decisions/execution/the-program.md), [the sandbox](decisions/execution/sandbox.md), [the allocator](decisions/execution/bump-allocator.md), [outcomes](decisions/execution/outcomes-not-events.md), [fuel prices](decisions/execution/fuel-prices.md), [fees in a flood](decisions/execution/fees-in-a-flood.md), [running ahead](decisions/execution/running-ahead.md), [replaying calls](decisions/execution/replaying-calls.md), [confirming a rejection](decisions/execution/confirming-a-rejection.md), [large blocks](decisions/execution/large-blocks.md), [the stake](decisions/execution/stake.md), [building the stake](decisions/execution/building-stake.md), [a roll call before each handover](decisions/execution/roll-call.md), [a wallet's questions](decisions/execution/queries.md) |
 | The node | [The layout](decisions/node/layout.md), [the loop and the pool](decisions/node/pool-and-loop.md), [stepping the real node](decisions/node/stepping-the-node.md), [what a full pool keeps](decisions/node/fair-pool.md), [who waits after a lost slot](decisions/node/sharing-a-queue.md), [saving what was accepted](decisions/node/accepted-transactions.md), [keeping it until it is final](decisions/node/accepted-means-kept.md), [a share for each address](decisions/node/rpc-shares.md), [sync](decisions/node/sync-without-modes.md), [one fetcher](decisions/node/one-fetcher.md), [prices for peers](decisions/node/prices.md), [blocks in slots far ahead](decisions/node/far-slots.md), [joining](decisions/node/joining.md), [what a join trusts](decisions/node/what-a-join-trusts.md), [a chain that went back](decisions/node/chain-gone-back.md), [the state's layout](decisions/node/state-layout.md), [row files](decisions/node/row-files.md), [forgetting blocks](decisions/node/forgetting-blocks.md), [serving crowds](decisions/node/serving-crowds.md), [measuring it](decisions/node/measuring-the-real-node.md), [starting together](decisions/node/starting-together.md), [one record for each nonce](decisions/node/one-record-for-each-nonce.md), [features in the greeting](decisions/node/features-in-the-greeting.md), [the operator's listener](decisions/node/operator-listener.md), [stored formats](decisions/node/stored-formats.md) |
