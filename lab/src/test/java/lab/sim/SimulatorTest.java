@@ -140,7 +140,7 @@ class SimulatorTest {
   @Test
   void gossipChecksEachVoteOnceAndFetchesNoBodyWhole() {
     Supplier<Map<String, Object>> cluster =
-        CheapSignatures.create(Cluster.class, 1L, 40, 20, 0, 20, 3, 100L, 1, 4.0);
+        CheapSignatures.create(Cluster.class, "--validators 40 --full-nodes 20 --rate 20 --slots 3");
     Map<String, Object> report = cluster.get();
 
     Map<?, ?> validators = (Map<?, ?>) requireNonNull(report.get("validators"));
@@ -155,7 +155,7 @@ class SimulatorTest {
   @Test
   void heartbeatChecksAreCountedInAStall() {
     Supplier<Map<String, Object>> cluster =
-        CheapSignatures.create(Cluster.class, 1L, 10, 0, 4, 1, 5, 100L, 1, 4.0);
+        CheapSignatures.create(Cluster.class, "--validators 10 --offline 4 --rate 1");
 
     Map<?, ?> validators = (Map<?, ?>) requireNonNull(cluster.get().get("validators"));
 
@@ -165,7 +165,7 @@ class SimulatorTest {
   @Test
   void finalityGoesOnWhenOfferedThreeTimesWhatTheCoresCarry() {
     Supplier<Map<String, Object>> cluster =
-        CheapSignatures.create(Cluster.class, 1L, 30, 0, 0, 300, 15, 100L, 1, 0.05);
+        CheapSignatures.create(Cluster.class, "--validators 30 --slots 15 --cores 0.05");
 
     Map<?, ?> validators = (Map<?, ?>) requireNonNull(cluster.get().get("validators"));
 

@@ -18,55 +18,40 @@ import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import lab.Dice;
 
-/** A network that starts from three boot nodes, warms up for a slot, and is then measured. */
+/** A network that starts from three boot nodes, warms up, and is then measured. */
 public final class Cluster implements Supplier<Map<String, Object>> {
 
   static final List<Address> BOOT_NODES = List.of(addressOf(0), addressOf(1), addressOf(2));
 
   private static final long GENESIS_MILLIS = 24_000;
   private static final int START_MICROS = 10_000_000;
-  private static final int FIRST_MEASURED_SLOT = 2;
 
-  final ChainParams params = ChainParams.preset(GENESIS_MILLIS, 6000);
+  final Conditions conditions;
+  final ChainParams params;
   final Header genesis;
-  final long megabits;
-  final int slowness;
-  final double cores;
   private final Dice dice;
-  private final int validators;
-  private final int offline;
-  private final int rate;
-  private final int slots;
   private final List<TimedNode> nodes = new ArrayList<>();
   private long nowMicros;
 
-  /** The last {@code offline} validators lose power as the first slot starts. */
-  public Cluster(
-      long seed,
-      int validators,
-      int fullNodes,
-      int offline,
-      int rate,
-      int slots,
-      long megabits,
-      int slowness,
-      double cores)
-      throws SignerException {
-    this.dice = new Dice(seed, 0);
-    this.validators = validators;
-    this.offline = offline;
-    this.rate = rate;
-    this.slots = slots;
-    this.megabits = megabits;
-    this.slowness = slowness;
-    this.cores = cores;
+  /** The options are those of {@link Conditions}, with spaces between. */
+  public Cluster(String options) throws SignerException {
+    this.conditions = Conditions.parse(options);
+    this.params = conditions.preset.params(GENESIS_MILLIS, conditions.slotMillis);
+    this.dice = new Dice(conditions.seed, 0);
+    int validators = conditions.validators;
     List<byte[]> seeds = Stream.generate(() -> dice.hash().toBytes()).limit(validators).toList();
     this.genesis =
         Header.genesis(
             params, new ValidatorSet(seeds.stream().map(Signer::keyOf).toList()), Hash.ZERO);
-    for (int i = 0; i < validators + fullNodes; i++) {
+    for (int i = 0; i < validators + conditions.fullNodes; i++) {
       nodes.add(new TimedNode(this, i, i < validators ? List.of(seeds.get(i)) : List.of(), dice));
     }
+  }
+
+  /** The slow ones are spread evenly, and so are those that lose power, which are the last. */
+  int slownessOf(int index) {
+    boolean isSlow = (index + 1) * conditions.slowPercent / 100 > index * conditions.slowPercent / 100;
+    return conditions.slowness * (isSlow ? 3 : 1);
   }
 
   static Address addressOf(int index) {
@@ -83,7 +68,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
   }
 
   boolean isMeasured(long slot) {
-    return slot >= FIRST_MEASURED_SLOT && slot < FIRST_MEASURED_SLOT + slots;
+    return slot >= conditions.warmupSlots && slot < conditions.warmupSlots + conditions.slots;
   }
 
   @Override
@@ -93,29 +78,35 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       node.timeline.at(micros, () -> node.handle(new Event.Tick()));
     }
     runUntilSlot(0);
-    nodes.subList(validators - offline, validators).forEach(TimedNode::goOffline);
+    long cutMillis = params.slotStartMillis(conditions.offlineSlot) + (conditions.offlineSlot == 0 ? 0 : params.slotMillis() / 2);
+    doomed().forEach(node -> node.timeline.at(cutMillis * 1000, node::goOffline));
     scheduleLoad();
-    runUntilSlot(FIRST_MEASURED_SLOT);
+    runUntilSlot(conditions.warmupSlots);
     nodes.forEach(node -> node.meter.isOn = true);
-    runUntilSlot(FIRST_MEASURED_SLOT + slots);
+    runUntilSlot(conditions.warmupSlots + conditions.slots);
     nodes.forEach(node -> node.meter.isOn = false);
     return report();
   }
 
-  /** What is measured was submitted in whole slots that leave two more for it to be finalized. */
+  /** What is measured was submitted in whole slots that leave 2U for it to be finalized. */
   private void scheduleLoad() {
-    List<TimedNode> online = nodes.stream().filter(node -> !node.isOffline()).toList();
-    long count = rate * params.slotMillis() / 1000 * (FIRST_MEASURED_SLOT + slots);
+    List<TimedNode> online = new ArrayList<>(nodes);
+    online.removeAll(doomed());
+    long count = conditions.rate * params.slotMillis() * (conditions.warmupSlots + conditions.slots) / 1000;
     for (int serial = 0; serial < count; serial++) {
-      long micros = GENESIS_MILLIS * 1000 + serial * 1_000_000L / rate;
+      long micros = GENESIS_MILLIS * 1000 + serial * 1_000_000L / conditions.rate;
       ByteBuffer content = ByteBuffer.allocate(Costs.TRANSACTION_BYTES);
       Transaction transaction =
           Transaction.ofContent(content.putInt(content.limit() - Integer.BYTES, serial).array());
       long slot = params.slotAt(micros / 1000);
       TimedNode node = dice.oneOf(online);
       node.timeline.at(
-          micros, () -> node.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + 2)));
+          micros, () -> node.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + params.slotsIn(2))));
     }
+  }
+
+  private List<TimedNode> doomed() {
+    return nodes.subList(conditions.validators - conditions.offline, conditions.validators);
   }
 
   private void runUntilSlot(long slot) {
@@ -123,12 +114,14 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       long endMicros = nowMicros + Costs.NEAREST;
       nodes.parallelStream().forEach(node -> node.timeline.runBefore(endMicros));
       nowMicros = endMicros;
-      if (endMicros % (params.slotMillis() * 1000) == 0) {
+      if ((endMicros - GENESIS_MILLIS * 1000) % (params.slotMillis() * 1000) == 0) {
         nodes.stream()
             .filter(node -> node.meter.isOn && !node.isOffline())
             .forEach(node ->
                 node.meter.sample(
                     "slots of lag", node.lagSlots(params.slotAt(endMicros / 1000) - 1)));
+      }
+      if (endMicros % 6_000_000 == 0) {
         System.err.printf("%d s simulated%n", endMicros / 1_000_000);
       }
     }
@@ -136,8 +129,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   private Map<String, Object> report() {
     Map<String, Object> report = new LinkedHashMap<>();
-    report.put("validators", summary(nodes.subList(0, validators - offline)));
-    report.put("full nodes", summary(nodes.subList(validators, nodes.size())));
+    report.put("validators", summary(nodes.subList(0, conditions.validators - conditions.offline)));
+    report.put("full nodes", summary(nodes.subList(conditions.validators, nodes.size())));
     report.put(
         "transactions not finalized",
         nodes.stream().mapToInt(TimedNode::unfinalizedSubmissions).sum());
@@ -150,6 +143,6 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       all.addAll(node.meter);
       all.sample("peers", node.peerCount());
     }
-    return all.summary((long) group.size() * slots);
+    return all.summary((long) group.size() * conditions.slots);
   }
 }

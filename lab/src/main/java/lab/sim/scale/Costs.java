@@ -14,7 +14,6 @@ final class Costs {
   static final long EXECUTE_TRANSACTION = 40;
   static final long BUILD_TRANSACTION = 40;
   static final long SYNC = 3000;
-  static final long FINALIZE = 50_000;
 
   /** A frame, a TLS record, TCP and IP. */
   static final int MESSAGE_OVERHEAD_BYTES = 80;
@@ -27,6 +26,10 @@ final class Costs {
   private static final long[][] ROUND_TRIP_MILLIS = {{4, 80, 200}, {80, 4, 140}, {200, 140, 4}};
 
   private Costs() {}
+
+  static long ofFinalizing(int transactions) {
+    return 5000 + 25L * transactions;
+  }
 
   /** At each end: TLS, the socket and the kernel, and encoding or decoding. */
   static long ofCarrying(int bytes) {

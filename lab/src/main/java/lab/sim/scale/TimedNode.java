@@ -72,15 +72,15 @@ final class TimedNode {
     this.address = Cluster.addressOf(index);
     this.identity = Key.fromBytes(dice.hash().toBytes());
     this.timeline = new Timeline(index);
-    this.processor = new Processor(timeline, meter, cluster.cores, cluster.slowness);
-    this.uplink = new Uplink(this, timeline, cluster.megabits);
+    this.processor = new Processor(timeline, meter, cluster.conditions.cores, cluster.slownessOf(index));
+    this.uplink = new Uplink(this, timeline, cluster.conditions.megabits);
     this.chain = new ChainDisk(cluster.genesis);
     this.signer =
         Signer.open(cluster.genesis.hash(), seeds, new MemoryDisk(), new MemoryDisk(), true);
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            Feature.append("kestrel", Set.of(Feature.ROLLS, Feature.WORDS)),
+            Feature.append("kestrel", cluster.conditions.withoutWords ? Set.of(Feature.ROLLS) : Set.of(Feature.ROLLS, Feature.WORDS)),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,
@@ -140,6 +140,7 @@ final class TimedNode {
     Message message = received.message();
     meter.count("messages in", 1);
     meter.count("bytes in", received.bytes());
+    meter.count("messages in: " + message.tag(), 1);
     meter.count("bytes in: " + message.tag(), received.bytes());
     switch (message) {
       case Announce announce -> hops.putIfAbsent(announce.header().hash(), itsHops);
@@ -204,7 +205,7 @@ final class TimedNode {
       case Effect.KeepHighSlot _, Effect.Forget _ -> {}
       case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
       case Effect.Sign(List<SigningRequest> orders) -> after(Costs.SYNC, () -> sign(orders));
-      case Effect.Finalize finalize -> after(Costs.FINALIZE, () -> finalizeBy(finalize));
+      case Effect.Finalize finalize -> after(Costs.ofFinalizing(finalize.chain().stream().mapToInt(each -> transactionsOf(each).size()).sum()), () -> finalizeBy(finalize));
       case Effect.Diverged _,
           Effect.DivergedOnHeader _,
           Effect.DivergedOnBody _,
@@ -218,8 +219,13 @@ final class TimedNode {
 
   private void verify(SignatureCheck check) {
     Event.Checked result = check.run();
-    boolean isOfHeartbeats = check instanceof SignatureCheck.OfHeartbeats;
-    meter.count(isOfHeartbeats ? "heartbeat checks" : "signature checks", result.good());
+    meter.count(
+        switch (check) {
+          case SignatureCheck.OfHeartbeats _ -> "heartbeat checks";
+          case SignatureCheck.OfWords _ -> "word checks";
+          default -> "signature checks";
+        },
+        result.good());
     processor.run(Worker.VERIFY, result.good() * Costs.SIGNATURE, () -> handle(result));
   }
 
@@ -314,6 +320,7 @@ final class TimedNode {
     chain.finalizeBy(finalize);
     for (Header header : finalize.chain()) {
       sampleSinceSlot("ms to finality", header);
+      meter.count("blocks finalized", 1);
       meter.count("transactions finalized", transactionsOf(header).size());
       for (Transaction transaction : transactionsOf(header)) {
         Long micros = submittedMicros.remove(transaction);
@@ -336,6 +343,6 @@ final class TimedNode {
   }
 
   private void after(long micros, Runnable action) {
-    timeline.at(timeline.now() + micros * cluster.slowness, action);
+    timeline.at(timeline.now() + micros * cluster.slownessOf(index), action);
   }
 }

@@ -1,0 +1,74 @@
+package lab.sim.scale;
+
+import lab.AnySeed;
+import kestrel.cli.genesis.Preset;
+import kestrel.protocol.block.ValidatorSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** What one large simulated network is like. */
+final class Conditions {
+  @Option(names = "--seed", converter = AnySeed.class, description = "Any integer.")
+  long seed = 1;
+
+  @Option(names = "--validators", description = "From 3 to 1,000, with one key each.")
+  int validators = 100;
+
+  @Option(names = "--full-nodes", description = "Nodes that do not follow votes.")
+  int fullNodes = 0;
+
+  @Option(names = "--preset", description = "full or fast.")
+  Preset preset = Preset.FULL;
+
+  @Option(names = "--slot-millis", description = "By default the preset's.")
+  @Nullable Long slotMillis;
+
+  @Option(names = "--offline", description = "How many validators lose power.")
+  int offline = 0;
+
+  @Option(names = "--offline-slot", description = "The slot in whose middle they do, or 0 for genesis.")
+  int offlineSlot = 0;
+
+  @Option(names = "--rate", description = "Transactions a second, each to a random node.")
+  int rate = 300;
+
+  @Option(names = "--warmup-slots", description = "How many slots pass before any is measured.")
+  int warmupSlots = 2;
+
+  @Option(names = "--slots", description = "How many slots are measured.")
+  int slots = 5;
+
+  @Option(names = "--megabits", description = "Each node's uplink, a second.")
+  long megabits = 100;
+
+  @Option(names = "--slowness", description = "Multiplies all costs of CPU and disk.")
+  int slowness = 1;
+
+  @Option(names = "--slow-percent", description = "So many of the nodes are three times slower still.")
+  int slowPercent = 0;
+
+  @Option(names = "--cores", description = "Each node's, which may be a fraction.")
+  double cores = 4;
+
+  @Option(names = "--without-words", description = "No node says that it knows them (B8.1).")
+  boolean withoutWords;
+
+  static Conditions parse(String options) {
+    Conditions conditions = new Conditions();
+    new CommandLine(conditions)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(options.isEmpty() ? new String[0] : options.split(" ", -1));
+    return conditions;
+  }
+
+  boolean areInRange() {
+    return validators >= 3
+        && validators <= ValidatorSet.MAX_MEMBERS
+        && offline < validators
+        && cores > 0
+        && (slotMillis == null || slotMillis >= 60)
+        && Math.min(Math.min(fullNodes, offlineSlot), Math.min(offline, Math.min(rate, slowPercent))) >= 0
+        && Math.min(Math.min(slots, warmupSlots), Math.min(megabits, slowness)) >= 1;
+  }
+}
