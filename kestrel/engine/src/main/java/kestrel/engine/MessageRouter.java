@@ -1,5 +1,7 @@
 package kestrel.engine;
 
+import kestrel.protocol.wire.Ping;
+import kestrel.engine.peers.Pings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -81,6 +83,7 @@ public final class MessageRouter {
   private final RecentTransactions recent = new RecentTransactions();
   final PeerConnections roster;
   private final StatusBeacon beacon;
+  private final Pings pings;
   private final Routes routes;
   private final VoteSources voteSources;
   private final GatheredRound gathered;
@@ -104,6 +107,7 @@ public final class MessageRouter {
     this.context = new PeerContext(consensus, settings, random);
     this.consensus = consensus;
     this.beacon = new StatusBeacon(context);
+    this.pings = new Pings(context);
     this.routes = new Routes(context);
     this.voteSources = new VoteSources(context);
     this.gathered = new GatheredRound(context);
@@ -145,6 +149,7 @@ public final class MessageRouter {
     consensus.takeNews().forEach(this::spread);
     routes.advance();
     beacon.advance();
+    pings.advance();
     context.load.advance();
     admission.advance();
     votes.advance();
@@ -335,6 +340,7 @@ public final class MessageRouter {
       case Status status -> receive(peer, status);
       case Announce announce -> sync.receive(peer, announce);
       case Wants theirs -> receive(peer, theirs);
+      case Ping ping -> pings.receive(peer, ping);
       case Route route -> receive(peer, route);
       case WantEntries want -> sync.announcer.receive(peer, want);
       case Votes batch -> {
@@ -445,6 +451,7 @@ public final class MessageRouter {
     wants.reconsider();
     votes.sendSoon();
     heartbeats.sendSoon();
+    pings.ping(peer);
     folding.welcome(peer);
     transactionGossip.welcome(peer);
     copies.welcome();

@@ -1,5 +1,8 @@
 package lab.sim.scale;
 
+import java.util.Set;
+import java.util.EnumSet;
+import kestrel.protocol.wire.Feature;
 import lab.AnySeed;
 import kestrel.cli.genesis.Preset;
 import kestrel.protocol.block.ValidatorSet;
@@ -51,8 +54,8 @@ final class Conditions {
   @Option(names = "--cores", description = "Each node's, which may be a fraction.")
   double cores = 4;
 
-  @Option(names = "--without-words", description = "No node says that it knows them (B8.1).")
-  boolean withoutWords;
+  @Option(names = "--without", description = "A feature that no node has: words or pings.")
+  @Nullable Feature without;
 
   static Conditions parse(String options) {
     Conditions conditions = new Conditions();
@@ -60,6 +63,12 @@ final class Conditions {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(options.isEmpty() ? new String[0] : options.split(" ", -1));
     return conditions;
+  }
+
+  Set<Feature> features() {
+    Set<Feature> features = EnumSet.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS);
+    features.remove(without);
+    return features;
   }
 
   boolean areInRange() {

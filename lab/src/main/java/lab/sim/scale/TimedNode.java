@@ -80,7 +80,7 @@ final class TimedNode {
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            Feature.append("kestrel", cluster.conditions.withoutWords ? Set.of(Feature.ROLLS) : Set.of(Feature.ROLLS, Feature.WORDS)),
+            Feature.append("kestrel", cluster.conditions.features()),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,

@@ -190,11 +190,19 @@ public final class TransactionFetch {
       entry.holders.set(peer.seat);
       return true;
     }
-    if (wanted.get(shortId) instanceof Wanted earlier && earlier.asked.peer.rank() <= peer.rank()) {
+    if (wanted.get(shortId) instanceof Wanted earlier && !overtakes(peer, earlier)) {
       earlier.others.set(peer.seat, !earlier.asked.peer.equals(peer));
       return true;
     }
     return false;
+  }
+
+  /** A peer that is better ranked is asked too, and so is an equal that would deliver sooner. */
+  private boolean overtakes(Peer peer, Wanted earlier) {
+    Peer asked = earlier.asked.peer;
+    return peer.rank() < asked.rank()
+        || (peer.rank() == asked.rank()
+            && peer.roundTrip.overtakes(asked.roundTrip, earlier.askedMillis, context.now()));
   }
 
   /** One from each peer in turn, for as long as there is room. */

@@ -89,6 +89,7 @@ public final class Peer {
   long pausedUntilMillis = Long.MIN_VALUE;
 
   public final PeerClock clock = new PeerClock();
+  public final RoundTrip roundTrip = new RoundTrip();
 
   long closeMillis = Long.MAX_VALUE;
   String closeReason = "";

@@ -1,5 +1,6 @@
 package kestrel.engine.peers;
 
+import kestrel.protocol.wire.Ping;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
@@ -105,6 +106,7 @@ public final class Prices {
       case Announce announce -> announce.entries() == null ? 0 : announce.entries().size();
       case Votes votes -> votes.signatures().size();
       case Heartbeats batch -> batch.heartbeats().size();
+      case Ping _ -> 50;
       case Words batch -> 10L * batch.words().size();
       case Roll roll -> 100L + roll.values().size();
       case Claims claims -> 100L * claims.asks().size();

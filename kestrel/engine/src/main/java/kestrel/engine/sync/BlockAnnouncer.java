@@ -1,5 +1,7 @@
 package kestrel.engine.sync;
 
+import java.util.Comparator;
+import kestrel.engine.peers.Pings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -12,12 +14,10 @@ import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
-import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.WantEntries;
-import org.jspecify.annotations.Nullable;
 
 /** N6, outward: tells every peer of a new block, and lists its body for those who want that. */
 public final class BlockAnnouncer {
@@ -30,10 +30,12 @@ public final class BlockAnnouncer {
   /** An author's peers cannot have the block from anyone else, so this many get entries unasked. */
   private static final int FIRST_READERS = 16;
 
-  /** The two ways to send a transaction; {@code whole} is null if every peer probably has it. */
-  private record Choice(Announce.ShortId brief, Announce.@Nullable Whole whole, BitSet holders) {}
+  /** A transaction of the body that some peers may lack. */
+  private record Fresh(int index, long sinceMillis, Announce.Whole whole, BitSet holders) {}
 
-  private record Listing(Header header, List<Choice> choices, Set<PeerId> readers) {}
+  /** The newest transactions are first in {@code fresh}, since those are lacked most. */
+  private record Listing(
+      Header header, List<Announce.ShortId> ids, List<Fresh> fresh, Set<PeerId> readers) {}
 
   private final PeerContext context;
   private final BlockIntake intake;
@@ -76,35 +78,30 @@ public final class BlockAnnouncer {
 
   private Listing list(Header header, Body body) {
     List<Announce.ShortId> ids = Announce.ShortId.ofAll(header.hash(), body.transactions());
-    List<Choice> choices = new ArrayList<>(ids.size());
+    List<Fresh> fresh = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
-      choices.add(choiceFor(ids.get(i), body.transactions().get(i)));
+      RecentTransactions.Entry known = recent.find(ids.get(i).value());
+      long sinceMillis = known == null ? context.now() : known.sinceMillis;
+      if (context.now() - sinceMillis < SPREAD_MILLIS) {
+        BitSet holders = known == null ? new BitSet(0) : known.holders;
+        fresh.add(new Fresh(i, sinceMillis, new Announce.Whole(body.transactions().get(i)), holders));
+      }
     }
-    Listing listing = new Listing(header, choices, BoundedMap.newSet(256));
+    fresh.sort(Comparator.comparingLong(each -> -each.sinceMillis));
+    Listing listing = new Listing(header, ids, fresh, BoundedMap.newSet(256));
     listings.put(header.hash(), listing);
     return listing;
   }
 
-  private Choice choiceFor(Announce.ShortId id, Transaction transaction) {
-    RecentTransactions.Entry known = recent.find(id.value());
-    boolean hasSpread = known != null && context.now() - known.sinceMillis >= SPREAD_MILLIS;
-    return new Choice(
-        id,
-        hasSpread ? null : new Announce.Whole(transaction),
-        known == null ? new BitSet(0) : known.holders);
-  }
-
+  /** A near peer gets only short ids, since it can ask for what it lacks at little cost. */
   private static Announce withEntries(Peer peer, Listing listing) {
     listing.readers.add(peer.id);
+    List<Announce.Entry> entries = new ArrayList<>(listing.ids);
     long spare = MAX_WHOLE_BYTES;
-    List<Announce.Entry> entries = new ArrayList<>(listing.choices.size());
-    for (Choice choice : listing.choices) {
-      Announce.Whole whole = choice.whole;
-      if (whole != null && !choice.holders.get(peer.seat) && whole.encodedLength() <= spare) {
-        spare -= whole.encodedLength();
-        entries.add(whole);
-      } else {
-        entries.add(choice.brief);
+    for (Fresh each : peer.roundTrip.isWithin(Pings.NEAR_MILLIS) ? List.<Fresh>of() : listing.fresh) {
+      if (!each.holders.get(peer.seat) && each.whole.encodedLength() <= spare) {
+        spare -= each.whole.encodedLength();
+        entries.set(each.index, each.whole);
       }
     }
     return new Announce(listing.header, entries);

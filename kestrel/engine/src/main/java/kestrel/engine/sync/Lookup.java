@@ -193,12 +193,20 @@ final class Lookup {
   private boolean isHeldBack(Peer peer, Claim claim) {
     boolean isEarly = context.now() < firstTimeoutMillis;
     for (Turn turn : open) {
-      boolean overtakes = peer.rank() < turn.rank && (claim != Claim.NONE || !isEarly);
+      boolean overtakes =
+          (peer.rank() < turn.rank && (claim != Claim.NONE || !isEarly)) || isQuicker(peer, claim, turn);
       if (!overtakes && (isEarly || Kind.of(peer).equals(Kind.of(turn.peer)))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A far peer often has a new block first, and a near one has it before that could answer. */
+  private boolean isQuicker(Peer peer, Claim claim, Turn turn) {
+    return claim.compareTo(Claim.STATED) <= 0
+        && peer.rank() <= turn.rank
+        && peer.roundTrip.overtakes(turn.peer.roundTrip, turn.askedMillis, context.now());
   }
 
   private Candidate candidate(Peer peer, Claim claim) {

@@ -13,6 +13,7 @@ public sealed interface Message extends Encodable
         Announce,
         Votes,
         Heartbeats,
+        Ping,
         Roll,
         Words,
         AskEcho,

@@ -43,7 +43,8 @@ public enum Tag {
   CLAIMS(32, Lane.URGENT, Claims::read),
   ROUTE(36, Lane.URGENT, Route::read),
   ROLL(37, Lane.URGENT, Roll::read),
-  WORDS(38, Lane.URGENT, Words::read);
+  WORDS(38, Lane.URGENT, Words::read),
+  PING(39, Lane.URGENT, Ping::read);
 
   private static final Map<Integer, Tag> BY_NUMBER =
       Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Tag::number, tag -> tag));
