@@ -54,7 +54,7 @@ final class Conditions {
   @Option(names = "--cores", description = "Each node's, which may be a fraction.")
   double cores = 4;
 
-  @Option(names = "--without", description = "A feature that no node has: words or pings.")
+  @Option(names = "--without", description = "A feature that no node has: WORDS or PINGS.")
   @Nullable Feature without;
 
   static Conditions parse(String options) {
