@@ -65,19 +65,20 @@ export class Saying {
 
   private get keepsUp(): boolean {
     return (
-      !this.node.consensus.isInArrears &&
       this.wereSlow.filter(Boolean).length < SLOW_BLOCKS &&
       ![...this.whole.values()].some((it) => this.isSlow(it.block, it.atTimer) && it.block.isReady)
     );
   }
 
   private sayWhatIsDue(): void {
-    const { diverged, expiry, signers, slot: current, tree } = this.node.consensus;
-    if (signers.length === 0 || current < 0 || diverged || expiry.hasExpired) return;
+    const { consensus } = this.node;
+    const { diverged, expiry, isInArrears, signers, slot: current, tree } = consensus;
+    const onlyFollows = diverged || expiry.hasExpired || isInArrears || consensus.isReading();
+    if (signers.length === 0 || current < 0 || onlyFollows) return;
     this.said = this.said.filter(({ slot }) => slot > current && slot <= this.lastSlotDue);
     for (let slot = current + 1; slot <= this.lastSlotDue; slot++) {
       for (const key of tree.authorsOn(tree.head, slot)) {
-        const signer = this.node.consensus.signer(key);
+        const signer = consensus.signer(key);
         const isSaid = this.said.some((it) => it.signer === signer && it.slot === slot);
         if (signer?.voting && !isSaid) void this.say(signer, slot);
       }
