@@ -26,6 +26,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.Hello;
@@ -36,6 +37,7 @@ import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.Words;
 import lab.Dice;
 import org.jspecify.annotations.Nullable;
 
@@ -142,8 +144,18 @@ final class Traitor {
     }
     if (slot >= 0) {
       makeRoll(near, slot);
+      giveWord(slot + 1);
     }
     process.after(dice.between(1, world.slots(1) / 2), this::scheme);
+  }
+
+  /** It tells some peers one thing and some another, and then authors or not regardless (B8.1). */
+  private void giveWord(long slot) {
+    boolean isAble = dice.percent(70);
+    Signature signature = secret.sign(Word.message(world.genesis.hash(), slot, isAble));
+    Words words = new Words(List.of(new Word(slot, isAble, secret.key(), signature)));
+    somePeers().forEach(peer -> process.send(peer, words));
+    world.count("traitors' words");
   }
 
   /** In its period, any number of rolls, which list only some of those that wait (S7.3). */

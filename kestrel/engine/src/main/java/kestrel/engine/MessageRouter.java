@@ -29,6 +29,7 @@ import kestrel.engine.gossip.VoteFetch;
 import kestrel.engine.gossip.VoteGossip;
 import kestrel.engine.gossip.VoteSources;
 import kestrel.engine.gossip.WantsBeacon;
+import kestrel.engine.gossip.WordGossip;
 import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
@@ -47,6 +48,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
@@ -70,6 +72,7 @@ import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
+import kestrel.protocol.wire.Words;
 
 /** The wire protocol as one state machine: it hands each event to the part that it concerns. */
 public final class MessageRouter {
@@ -85,6 +88,7 @@ public final class MessageRouter {
   private final VoteFetch voteFetch;
   private final HeartbeatGossip heartbeats;
   private final RollGossip rolls;
+  private final WordGossip words;
   private final ChallengeFolding folding;
   private final ClaimGossip claims;
   private final IdleKeys idleKeys;
@@ -107,6 +111,7 @@ public final class MessageRouter {
     this.voteFetch = new VoteFetch(context, voteSources, gathered);
     this.heartbeats = new HeartbeatGossip(context);
     this.rolls = new RollGossip(context);
+    this.words = new WordGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
     this.idleKeys = new IdleKeys(context);
@@ -145,6 +150,7 @@ public final class MessageRouter {
     votes.advance();
     voteFetch.advance();
     heartbeats.advance();
+    words.advance();
     if (transactionFetch.advance()) {
       wants.stockTaken();
     }
@@ -217,6 +223,10 @@ public final class MessageRouter {
           case SignatureCheck.OfHeartbeats check -> {
             consensus.heartbeats(heartbeats.checked(check, result.good()));
             yield result.good() == check.heartbeats().size();
+          }
+          case SignatureCheck.OfWords check -> {
+            consensus.words(words.checked(check, result.good()));
+            yield result.good() == check.words().size();
           }
           case SignatureCheck.OfRoll check -> {
             if (result.good() == 1) {
@@ -335,6 +345,7 @@ public final class MessageRouter {
       }
       case WantVotes want -> votes.receive(peer, want);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
+      case Words batch -> words.receive(peer, batch);
       case Roll roll -> rolls.receive(peer, roll);
       case AskEcho ask -> folding.receive(peer, ask);
       case Claims asked -> claims.receive(peer, asked);
@@ -415,6 +426,7 @@ public final class MessageRouter {
         gathered.held(heartbeat);
         heartbeats.sendSoon();
       }
+      case News.WordHeld(Word word) -> words.held(word);
       case News.RollHeld(Roll roll) -> rolls.held(roll);
       case News.BlockWhole(Header header) -> sync.announcer.announce(header);
       case News.Finalized(Checkpoint checkpoint, _) -> {
@@ -443,6 +455,7 @@ public final class MessageRouter {
     routes.forget(peer);
     votes.forget(peer);
     heartbeats.forget(peer);
+    words.forget(peer);
     voteFetch.forget(peer);
     voteSources.forget(peer);
     wants.reconsider();

@@ -23,6 +23,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Roll;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
@@ -97,6 +98,8 @@ public final class Script {
       node.votes(decodeAll(step.get("votes"), Vote::decode));
     } else if (step.has("heartbeats")) {
       node.heartbeats(decodeAll(step.get("heartbeats"), Heartbeat::decode));
+    } else if (step.has("words")) {
+      node.words(decodeAll(step.get("words"), Word::decode));
     } else if (step.has("roll")) {
       decode(step.get("roll"), Roll::decode).ifPresent(node::roll);
     } else if (step.has("justification")) {
