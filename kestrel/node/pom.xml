@@ -64,6 +64,10 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-accepted</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-statesync</artifactId>
     </dependency>
     <dependency>
@@ -140,6 +144,11 @@
     <dependency>
       <groupId>org.tessera</groupId>
       <artifactId>kestrel-trie</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
+      <artifactId>kestrel-wallet</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { setEnvironmentData } from "node:worker_threads";
 import { Chain } from "../src/chain/chain.js";
 import { orDropped, pageKey } from "../src/chain/states.js";
 import { ChainStore } from "../src/chain/store.js";
@@ -13,6 +15,7 @@ import { DiskFault, LocalFault } from "../src/disk.js";
 import { Builder } from "../src/node/builder.js";
 import { readConfig } from "../src/node/config.js";
 import { Pool } from "../src/pool/pool.js";
+import { transfer } from "./program.js";
 import { member, Testnet, until } from "./testnet.js";
 
 const author = member(0);
@@ -35,7 +38,7 @@ async function start(context: TestContext) {
     chain.commit(draft, header);
     return { header, body };
   }
-  return { store, chain, pay, extend };
+  return { net, store, chain, pay, extend };
 }
 
 test("a thread reads states that the database has yet to write, however many", async (context) => {
@@ -74,6 +77,29 @@ test("a thread that dies gives no verdict, on that block or any later", async (c
   await chain.executing.start().terminate();
   await judged;
   await assert.rejects(chain.judge(block, author.key), /has died/);
+});
+
+test("a thread that hangs is a local fault, and one that is only idle is not", async (context) => {
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  setEnvironmentData("plant", "hang-on-failed-dispatch");
+  context.after(() => setEnvironmentData("plant", undefined as never));
+  const { store, chain, net, extend } = await start(context);
+  const wait = (seconds: number) => context.mock.timers.tick(1000 * seconds);
+  const { header: parent } = await extend(store.genesis);
+  wait(1000);
+  // It pays too little to make an account.
+  const failing = fromHex(transfer(store.genesis, net.users[1], ZERO_HASH, 0));
+  let isSettled = false;
+  const built = chain.build({ parent, slot: 2, rank: 0, author: author.key }, [failing]);
+  const refused = assert.rejects(
+    built.finally(() => (isSettled = true)),
+    /hangs/,
+  );
+  wait(100);
+  await sleep(500);
+  assert.ok(!isSettled);
+  wait(10);
+  await refused;
 });
 
 test("a page that a thread cannot read is damage, unless its state was dropped", async (context) => {

@@ -2,6 +2,7 @@ package kestrel.node;
 
 import java.io.IOException;
 import java.util.List;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.crypto.Hash;
@@ -212,7 +213,8 @@ final class NodeWiring {
         new ChainApi(
             view,
             chain.importer(),
-            pool,
+            chain.blocks(),
+            transactions.accepted(),
             transactions.nonces(),
             transactions.journal(),
             copies,
@@ -221,6 +223,7 @@ final class NodeWiring {
             transactions.afterWinner(),
             transactions.afterSlot(),
             threads.executor(NodeThread.ADMIT),
+            threads.executor(NodeThread.RECEIPTS),
             Version.NUMBER,
             operator::peers,
             config.rpc().limits());
@@ -301,6 +304,10 @@ final class NodeWiring {
 
   StatusCollector collector() {
     return collector;
+  }
+
+  AcceptedTransactions accepted() {
+    return transactions.accepted();
   }
 
   Service rpc() {

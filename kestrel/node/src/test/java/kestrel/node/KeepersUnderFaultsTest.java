@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Hex;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
-import kestrel.txpool.SavedTransaction;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,7 +128,7 @@ class KeepersUnderFaultsTest {
   }
 
   private static void assertHoldsAll(Client client) {
-    assertThat(client.node.pool().keptFor(CopyName.SELF))
+    assertThat(client.node.accepted().keptFor(CopyName.SELF))
         .extracting(SavedTransaction::transaction)
         .containsAll(client.accepted);
   }

@@ -6,22 +6,25 @@ import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.NonceIndex;
+import kestrel.chain.RecentBlockCache;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcLimits;
-import kestrel.txpool.TransactionPool;
 
 /** The methods that wallets and indexers use. The node adds its operator's methods to these. */
 public final class ChainApi {
   private final Methods methods = new Methods();
   private final Subscriptions subscriptions;
   private final EarlySubmissions early;
+  private final EventFeed feed;
 
   public ChainApi(
       ChainView view,
       BlockImporter importer,
-      TransactionPool pool,
+      RecentBlockCache blocks,
+      AcceptedTransactions accepted,
       NonceIndex nonces,
       Journal journal,
       Copies copies,
@@ -30,6 +33,7 @@ public final class ChainApi {
       Executor afterWinner,
       Executor afterSlot,
       Executor admitting,
+      Executor preparing,
       String version,
       IntSupplier peers,
       RpcLimits limits) {
@@ -38,12 +42,12 @@ public final class ChainApi {
     subscriptions = new Subscriptions(view, state);
     subscriptions.addTo(methods);
     state.addTo(methods);
-    early = new EarlySubmissions(view, pool, admitting);
+    early = new EarlySubmissions(view, accepted.pool(), admitting);
     PoolMethods poolMethods =
         new PoolMethods(
             view,
             importer,
-            pool,
+            accepted,
             journal,
             copies,
             whenRelaying,
@@ -52,13 +56,18 @@ public final class ChainApi {
             new FinalityWaits(view, afterSlot),
             new HeldCalls(admitting),
             early);
-    new NonceFates(view, importer, nonces).addTo(methods);
+    EventReader events = new EventReader(view.store(), blocks, importer.substitutes());
+    NonceFates fates = new NonceFates(view, importer, nonces, events);
+    fates.addTo(methods);
+    new ReceiptWaits(poolMethods, fates, events, preparing, afterSlot).addTo(methods);
+    feed = new EventFeed(view, events, presentSlot, afterSlot, limits.answerBytes());
+    feed.addTo(methods);
     new ProgramMethods(view, importer, poolMethods).addTo(methods);
-    new BlockMethods(view, results, presentSlot).addTo(methods);
+    new BlockMethods(view, results, events, presentSlot).addTo(methods);
     new FinalityProofs(view).addTo(methods);
     new FeeMethods(view, importer).addTo(methods);
     poolMethods.addTo(methods);
-    new PendingTransactions(view, pool).addTo(methods);
+    new PendingTransactions(view, accepted.pool()).addTo(methods);
 
     methods.add("system_chain", _ -> view.name().name());
     methods.add("system_chainType", _ -> "Live");
@@ -94,6 +103,7 @@ public final class ChainApi {
    */
   public long tellSubscribers() {
     early.releaseIfCaughtUp();
+    feed.wakeIfFinalityMoved();
     return subscriptions.advance();
   }
 }

@@ -3,23 +3,24 @@ package kestrel.rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import kestrel.accepted.TransactionStatus;
 import kestrel.crypto.Hash;
 import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Subscription;
-import kestrel.txpool.TransactionStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Hears a submission's fate, for its client's watch if there is one (R2.1). */
 final class Watcher implements Consumer<TransactionStatus> {
   private record Notice(TransactionStatus fate, Encoded json) {}
 
-  /** A block's thousands of watchers hear the same thing in a row, under the pool's lock. */
+  /** A block's thousands of watchers hear the same thing in a row. */
   private static volatile @Nullable Notice last;
 
   /** Completes if finality decides the transaction, which then needs no copy (R5.3). */
   final CompletableFuture<Boolean> settled = new CompletableFuture<>();
 
   private final Executor afterWinner;
+  private final Consumer<TransactionStatus> listener;
   private volatile @Nullable Subscription subscription;
 
   /**
@@ -28,10 +29,18 @@ final class Watcher implements Consumer<TransactionStatus> {
   Watcher(@Nullable Subscription subscription, Executor afterWinner) {
     this.subscription = subscription;
     this.afterWinner = afterWinner;
+    this.listener = _ -> {};
+  }
+
+  /** The listener runs under the pool's lock. */
+  Watcher(Consumer<TransactionStatus> listener) {
+    this.afterWinner = Runnable::run;
+    this.listener = listener;
   }
 
   @Override
   public void accept(TransactionStatus fate) {
+    listener.accept(fate);
     // Libraries fetch the block before they report `finalized`, but report a failure at once.
     if (fate instanceof TransactionStatus.Usurped && subscription != null) {
       afterWinner.execute(() -> tell(fate));
