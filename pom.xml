@@ -39,6 +39,7 @@
     <module>kestrel/execution</module>
     <module>kestrel/chain</module>
     <module>kestrel/txpool</module>
+    <module>kestrel/accepted</module>
     <module>kestrel/wallet</module>
     <module>kestrel/statesync</module>
     <module>kestrel/rpc</module>
@@ -134,6 +135,11 @@
       </dependency>
       <dependency>
         <groupId>org.tessera</groupId>
+        <artifactId>kestrel-accepted</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
         <artifactId>kestrel-statesync</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -197,6 +203,11 @@
         <groupId>cafe.cryptography</groupId>
         <artifactId>curve25519-elisabeth</artifactId>
         <version>0.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.14.1</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

@@ -20,17 +20,23 @@ export function unpacked(packed: Packed): Update["pages"] {
   return pages;
 }
 
+/** With that, the costliest block is in time on a thirtieth of a core. */
+const [LEAST_PATIENCE_SECONDS, SECONDS_PER_FUEL] = [30, 30e-9];
+
 export class Thread {
   private worker?: Worker;
+  private readonly queued = new Int32Array(new SharedArrayBuffer(4));
   private readonly waiting: ((reply: Reply) => void)[] = [];
   /** The first numbers of the unwritten pages that it holds. */
   private sent = new Set<number>();
+  /** For its oldest job. They are counted, so that a pause of the whole process is not. */
+  private waitedSeconds = 0;
   /** Once it has ended, every job fails with this. */
   private end?: Reply;
 
   constructor(
     private readonly store: ChainStore,
-    private readonly setup: Omit<Setup, "genesis" | "folder" | "lastPage">,
+    private readonly setup: Omit<Setup, "genesis" | "folder" | "lastPage" | "queued">,
   ) {}
 
   /** Otherwise its first job does. */
@@ -38,14 +44,22 @@ export class Thread {
     if (this.worker) return this.worker;
     const { database, genesis, states } = this.store;
     const shared = { genesis: genesis.bytes, folder: database.folder, lastPage: states.counter };
-    const workerData: Setup = { ...this.setup, ...shared };
+    const workerData: Setup = { ...this.setup, ...shared, queued: this.queued };
     const worker = new Worker(new URL("./main.js", import.meta.url), { workerData });
     worker.on("message", (reply: Reply) => {
       this.waiting.shift()?.(reply);
-      if (this.waiting.length === 0 && !this.end) worker.unref();
+      this.waitedSeconds = 0;
+      if (this.waiting.length > 0) return;
+      if (!this.end) worker.unref();
+      // Otherwise a job that is on its way will have it forget them.
+      if ("made" in reply && reply.made) this.sent.add(reply.made);
     });
-    worker.on("error", (error) => this.fail(error.stack ?? `${error}`));
-    worker.on("exit", (code) => this.fail(`it ended with code ${code}`));
+    worker.on("error", (error) => this.fail(`has died: ${error.stack ?? error}`));
+    const watch = setInterval(() => this.noteSecond(worker), 1000).unref();
+    worker.on("exit", (code) => {
+      clearInterval(watch);
+      this.fail(`has died: it ended with code ${code}`);
+    });
     worker.unref();
     database.readers.add(this);
     return (this.worker = worker);
@@ -69,6 +83,7 @@ export class Thread {
   private ask(request: Request): Promise<Reply> {
     const worker = this.start();
     worker.ref();
+    Atomics.add(this.queued, 0, 1);
     worker.postMessage(request);
     return new Promise((resolve) => this.waiting.push(resolve));
   }
@@ -83,8 +98,16 @@ export class Thread {
     return unwritten;
   }
 
-  private fail(why: string): void {
-    this.end ??= { failure: new LocalFault(`a thread that runs programs has died: ${why}`) };
+  private noteSecond(worker: Worker): void {
+    const { blockFuel, beginFuel, endFuel } = this.store.params;
+    const patience = LEAST_PATIENCE_SECONDS + SECONDS_PER_FUEL * (beginFuel + blockFuel + endFuel);
+    if (this.waiting.length === 0 || ++this.waitedSeconds < patience) return;
+    this.fail(`hangs: it has not answered for ${this.waitedSeconds} s`);
+    void worker.terminate();
+  }
+
+  private fail(what: string): void {
+    this.end ??= { failure: new LocalFault(`a thread that runs programs ${what}`) };
     for (const resolve of this.waiting.splice(0)) resolve(this.end);
   }
 

@@ -62,12 +62,10 @@ export class Turns {
     this.spoiledSpan = this.span;
   }
 
-  /** A slot's authors, given by rank, in the order of their turns. For a later slot it is a forecast. */
-  order(authors: Key[], slot = this.clock.slot): Key[] {
+  /** The current slot's authors, given by rank, in the order of their turns. */
+  order(authors: Key[]): Key[] {
     this.keepTime();
-    const isExpected =
-      slot === this.slot ? this.isExpected : this.words.expectedIn(slot, this.isHeard, this.isOwn);
-    return this.orderBy(isExpected, authors);
+    return this.orderBy(this.isExpected, authors);
   }
 
   /** The turn of that author's block. A word that is lost or late never makes it wait. */

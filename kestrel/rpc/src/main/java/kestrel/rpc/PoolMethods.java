@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import kestrel.accepted.AcceptedTransactions;
+import kestrel.accepted.NextNonce;
+import kestrel.accepted.TransactionStatus;
 import kestrel.chain.BlockImporter;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -21,16 +24,14 @@ import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
 import kestrel.rpc.json.Subscription;
 import kestrel.store.api.TransactionSearch;
-import kestrel.txpool.NextNonce;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
-import kestrel.txpool.TransactionStatus;
 
 /** Submitting and watching transactions (R1, R2). */
 record PoolMethods(
     ChainView view,
     BlockImporter importer,
-    TransactionPool pool,
+    AcceptedTransactions accepted,
     Journal journal,
     Copies copies,
     Supplier<CompletableFuture<?>> whenRelaying,
@@ -41,9 +42,10 @@ record PoolMethods(
     EarlySubmissions early) {
   /**
    * @param slot the one in which it came
+   * @param told those that get 1013 (R2.2)
    */
   private record Submission(
-      Arguments arguments, Transaction transaction, Watcher watcher, long slot) {}
+      Arguments arguments, Transaction transaction, Watcher watcher, long slot, Set<Hash> told) {}
 
   private static final int UNITS_BEHIND = 8;
 
@@ -60,7 +62,11 @@ record PoolMethods(
         "author_unwatchExtrinsic",
         "author_extrinsicUpdate",
         this::submitAndWatch);
-    methods.addPreview(this::expect, "author_submitExtrinsic", "author_submitAndWatchExtrinsic");
+    methods.addPreview(
+        this::expect,
+        "author_submitExtrinsic",
+        "author_submitAndWatchExtrinsic",
+        ReceiptWaits.METHOD);
     methods.add(
         "system_accountNextIndex",
         arguments -> nextNonce(arguments.parsed(0, Ss58::account), arguments.address()));
@@ -68,7 +74,7 @@ record PoolMethods(
 
   private void expect(List<Arguments> calls) {
     if (view.standing().caughtUp() || early.areTakenIn(presentSlot.getAsLong())) {
-      pool.expect(
+      accepted.expect(
           calls.stream().map(PoolMethods::transactionIn).toList(), calls.getFirst().address());
     }
   }
@@ -77,7 +83,7 @@ record PoolMethods(
     Transaction transaction = transactionIn(arguments);
     Watcher watcher = new Watcher(null, afterWinner);
     submit(arguments, transaction, watcher)
-        .thenRun(() -> pool.unwatch(transaction.hash(), watcher));
+        .thenRun(() -> accepted.unwatch(transaction.hash(), watcher));
     return transaction.hash().toString();
   }
 
@@ -87,11 +93,11 @@ record PoolMethods(
     submit(arguments, transaction, watcher);
     return () -> {
       watcher.stop();
-      pool.unwatch(transaction.hash(), watcher);
+      accepted.unwatch(transaction.hash(), watcher);
     };
   }
 
-  private static Transaction transactionIn(Arguments arguments) {
+  static Transaction transactionIn(Arguments arguments) {
     return arguments.parsed(0, hex -> Transaction.decode(Hex.decode(hex)));
   }
 
@@ -99,17 +105,23 @@ record PoolMethods(
   private CompletableFuture<?> submit(
       Arguments arguments, Transaction transaction, Watcher watcher) {
     CompletableFuture<Optional<RpcError>> outcome =
-        attempt(new Submission(arguments, transaction, watcher, presentSlot.getAsLong()));
+        submit(arguments, transaction, watcher, arguments.acceptedOnConnection());
     arguments.holdReply(outcome);
     return outcome;
+  }
+
+  /** Throws an error that is known at once, and gives any later one. The reply is not held. */
+  CompletableFuture<Optional<RpcError>> submit(
+      Arguments arguments, Transaction transaction, Watcher watcher, Set<Hash> told) {
+    return attempt(new Submission(arguments, transaction, watcher, presentSlot.getAsLong(), told));
   }
 
   private CompletableFuture<Optional<RpcError>> attempt(Submission submission) {
     Copies.Standing standing = copies.standing();
     if (standing == Copies.Standing.HAS_CANDIDATE && keepEarly(submission)) {
-      if (submission.arguments.acceptedOnConnection().contains(submission.transaction.hash())) {
+      if (submission.told.contains(submission.transaction.hash())) {
         // 1013 would call it accepted, on the word of an old block (R5.6).
-        pool.unwatch(submission.transaction.hash(), submission.watcher);
+        accepted.unwatch(submission.transaction.hash(), submission.watcher);
         throw Errors.unconfirmed();
       }
       return answer(
@@ -139,7 +151,8 @@ record PoolMethods(
     return early.areTakenIn(submission.slot)
         && !copies.isRecalling()
         && copies.whenRestored().isDone()
-        && pool.accept(submission.transaction, submission.arguments.address(), submission.watcher)
+        && accepted
+            .accept(submission.transaction, submission.arguments.address(), submission.watcher)
             .isTaken();
   }
 
@@ -179,9 +192,9 @@ record PoolMethods(
   private CompletableFuture<Optional<RpcError>> answer(
       Submission submission, Supplier<CompletableFuture<Boolean>> isAccepted) {
     Transaction transaction = submission.transaction;
-    Set<Hash> told = submission.arguments.acceptedOnConnection();
+    Set<Hash> told = submission.told;
     if (!told.add(transaction.hash())) {
-      pool.unwatch(transaction.hash(), submission.watcher);
+      accepted.unwatch(transaction.hash(), submission.watcher);
       throw Errors.acceptedAlready();
     }
     journal.save();
@@ -205,11 +218,11 @@ record PoolMethods(
     String address = submission.arguments.address();
     Watcher watcher = submission.watcher;
     Header finalized = view.caughtUp().finalized();
-    pool.reach(finalized);
+    accepted.pool().reach(finalized);
     SubmitResult result =
         standing == Copies.Standing.ALONE
-            ? pool.acceptIfKnown(transaction, address, watcher)
-            : pool.accept(transaction, address, watcher);
+            ? accepted.acceptIfKnown(transaction, address, watcher)
+            : accepted.accept(transaction, address, watcher);
     switch (result) {
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
       case SubmitResult.Refused(String reason) -> {
@@ -246,7 +259,7 @@ record PoolMethods(
 
   /** Wallets take 1010 as final, but any block above F may be missing here, or on another fork. */
   private boolean isBehind(Submission submission, String reason, Header finalized) {
-    if (pool.head().slot()
+    if (accepted.pool().head().slot()
         <= submission.slot - view.store().genesis().params().slotsIn(UNITS_BEHIND)) {
       return true;
     }
@@ -283,8 +296,8 @@ record PoolMethods(
   private long nextNonce(Key account) {
     // The pool follows the head from behind, and the client may have heard of a later block.
     long atHead = view.at(null, head -> importer.nonce(head, account).orElseThrow(Errors::noNonce));
-    pool.reach(view.standing().finalized());
-    NextNonce next = pool.nextNonce(account, atHead);
+    accepted.pool().reach(view.standing().finalized());
+    NextNonce next = accepted.nextNonce(account, atHead);
     if (!next.isFree()) {
       throw Errors.nonceContested(next.nonce());
     }
