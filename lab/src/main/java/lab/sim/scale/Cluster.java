@@ -63,6 +63,10 @@ public final class Cluster implements Supplier<Map<String, Object>> {
         .getInt(transaction.encodedLength() - Integer.BYTES);
   }
 
+  long submitMicros(int serial) {
+    return GENESIS_MILLIS * 1000 + serial * 1_000_000L / conditions.rate;
+  }
+
   TimedNode nodeAt(Address address) {
     return nodes.get(address.port() - 1);
   }
@@ -94,7 +98,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     online.removeAll(doomed());
     long count = conditions.rate * params.slotMillis() * (conditions.warmupSlots + conditions.slots) / 1000;
     for (int serial = 0; serial < count; serial++) {
-      long micros = GENESIS_MILLIS * 1000 + serial * 1_000_000L / conditions.rate;
+      long micros = submitMicros(serial);
       ByteBuffer content = ByteBuffer.allocate(Costs.TRANSACTION_BYTES);
       Transaction transaction =
           Transaction.ofContent(content.putInt(content.limit() - Integer.BYTES, serial).array());

@@ -287,6 +287,11 @@ final class TimedNode {
             build.rank(),
             null);
     built.add(header.bodyRoot());
+    if (cluster.isMeasured(build.slot())) {
+      for (Transaction each : body.transactions()) {
+        meter.sample("ms from submit to a block", (timeline.now() - cluster.submitMicros(Cluster.serialOf(each))) / 1000);
+      }
+    }
     handle(new Event.Built(header, body));
   }
 
