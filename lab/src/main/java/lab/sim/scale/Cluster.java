@@ -94,7 +94,7 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   /** What is measured was submitted in whole slots that leave 2U for it to be finalized. */
   private void scheduleLoad() {
-    List<TimedNode> online = new ArrayList<>(nodes);
+    List<TimedNode> online = new ArrayList<>(nodes.subList(conditions.viaFullNodes ? conditions.validators : 0, nodes.size()));
     online.removeAll(doomed());
     long count = conditions.rate * params.slotMillis() * (conditions.warmupSlots + conditions.slots) / 1000;
     for (int serial = 0; serial < count; serial++) {

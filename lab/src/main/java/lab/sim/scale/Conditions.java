@@ -36,6 +36,9 @@ final class Conditions {
   @Option(names = "--rate", description = "Transactions a second, each to a random node.")
   int rate = 300;
 
+  @Option(names = "--via-full-nodes", description = "Submits only to the full nodes.")
+  boolean viaFullNodes;
+
   @Option(names = "--warmup-slots", description = "How many slots pass before any is measured.")
   int warmupSlots = 2;
 
@@ -76,6 +79,7 @@ final class Conditions {
         && validators <= ValidatorSet.MAX_MEMBERS
         && offline < validators
         && cores > 0
+        && (fullNodes > 0 || !viaFullNodes)
         && (slotMillis == null || slotMillis >= 60)
         && Math.min(Math.min(fullNodes, offlineSlot), Math.min(offline, Math.min(rate, slowPercent))) >= 0
         && Math.min(Math.min(slots, warmupSlots), Math.min(megabits, slowness)) >= 1;
