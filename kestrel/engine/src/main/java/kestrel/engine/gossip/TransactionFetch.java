@@ -71,7 +71,7 @@ public final class TransactionFetch {
 
   public TransactionFetch(
       PeerContext context, RecentTransactions recent, AdmissionQueue admission) {
-    this.offerSources = new Favourites(context, Integer.getInteger("x.earned", 4), Integer.getInteger("x.drawn", 3));
+    this.offerSources = new Favourites(context, 4, 3);
     this.context = context;
     this.recent = recent;
     this.admission = admission;
@@ -145,7 +145,7 @@ public final class TransactionFetch {
 
   /** This node may be the only way to the authors for a peer that asks (N13.1). */
   boolean wantsOffersOf(Peer peer) {
-    return offerSources.includes(peer) || peer.route.asks() || (peer.roundTrip.isWithin(20) && (Boolean.getBoolean("x.near") || (Boolean.getBoolean("x.author") && context.consensus.likelyBuild() != null)));
+    return offerSources.includes(peer) || peer.route.asks();
   }
 
   public void forget(Peer peer) {

@@ -37,9 +37,9 @@ public final class TransactionGossip {
   private static final int MAX_DOUBLINGS = 16;
 
   /** The most that go to a peer in T. */
-  private static final int HURRIED_PUSHES = Integer.getInteger("x.pushes", 20);
+  private static final int HURRIED_PUSHES = 20;
 
-  private static final int HURRIED_OFFERS = Integer.getInteger("x.offers", 10);
+  private static final int HURRIED_OFFERS = 10;
 
   private final PeerContext context;
   private final RecentTransactions recent;
@@ -143,12 +143,6 @@ public final class TransactionGossip {
         context.consensus.head().number() >= context.finalizedNumber() + context.params.slotsIn(1);
     if (context.load.isShedding() || (isLate && leftMillis <= 2 * periodMillis)) {
       timer.paced(context.betweenBlocks(2 * context.timeoutMillis()));
-    } else if (Boolean.getBoolean("x.wave") && timer == offerTimer) {
-      long next = Long.MAX_VALUE;
-      for (String at : System.getProperty("x.at", "180,110,75,50,30,12").split(",", -1)) {
-        next = Math.min(next, Math.floorMod(leftMillis - Long.parseLong(at) - 1, context.params.slotMillis()) + 1);
-      }
-      timer.after(next);
     } else if (context.params.slotMillis() <= periodMillis
         || context.millisIntoSlot() < periodMillis / 10) {
       // The author's clock may be behind.

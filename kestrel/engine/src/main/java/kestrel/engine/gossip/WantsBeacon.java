@@ -19,7 +19,6 @@ public final class WantsBeacon {
   private final Timer rotationTimer;
   private final Timer choiceTimer;
   private boolean followsVotes;
-  private boolean isNext;
 
   public WantsBeacon(
       PeerContext context,
@@ -49,10 +48,6 @@ public final class WantsBeacon {
       voteSources.rotate();
       entrySources.rotate();
       offerSources.rotate();
-      choiceTimer.now();
-    }
-    if (Boolean.getBoolean("x.author") && isNext != (context.consensus.likelyBuild() != null)) {
-      isNext = !isNext;
       choiceTimer.now();
     }
     if (followsVotes != context.followsVotes()) {
