@@ -151,7 +151,7 @@ public final class MessageRouter {
     beacon.advance();
     pings.advance();
     context.load.advance();
-    admission.advance();
+    admission.advance(transactionGossip.nextOfferMillis());
     votes.advance();
     voteFetch.advance();
     heartbeats.advance();

@@ -158,7 +158,8 @@ public final class Consensus implements SyncView, SyncInputs {
     budget = new LiveHeaderBudget(genesis, limits, tree, clock, this::isNeeded, outbox);
     bodies = new WantedBodies(genesis.params(), tree, clock, this::isBacked, this::decidedNumber);
     executions = new ExecutionOrder(tree, clock, limits, this::isBacked);
-    voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
+    voting =
+        new Voter(genesis.params(), tree, finalizing::destination, votes, keys, shadow, outbox);
     holder =
         newHolder.apply(
             new KeyHolder.Parts(
@@ -453,7 +454,8 @@ public final class Consensus implements SyncView, SyncInputs {
       turns.noteSetChanged();
       words.noteSetChanged(votes.set());
       heartbeats.noteSetChanged();
-      voting = new Voter(genesis.params(), tree, votes, keys, shadow, outbox);
+      voting =
+          new Voter(genesis.params(), tree, finalizing::destination, votes, keys, shadow, outbox);
       holdSavedVotes();
     }
   }
@@ -507,7 +509,15 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     holder.beforeRules();
     heartbeats.confirmClock();
-    return writes.isIdle() && (writes.flush(holder) || fireLaterRule());
+    if (!writes.isIdle()) {
+      return false;
+    }
+    if (writes.isFinalizing()) {
+      return finalizing.isMoveRoutine()
+          && !progress.hasFinalityStalled()
+          && (writes.flush(holder) || finalizing.mark() || takePart());
+    }
+    return writes.flush(holder) || fireLaterRule();
   }
 
   private boolean fireLaterRule() {
