@@ -193,7 +193,7 @@ final class TimedNode {
       case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
       case Effect.Dial(Address to, _, _) -> uplink.dial(cluster.nodeAt(to));
       case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
-        meter.count(misbehaved ? "punished: " + reason : "disconnected", 1);
+        meter.count((misbehaved ? "punished: " : "disconnected: ") + reason, 1);
         uplink.close(peer);
       }
       case Effect.Verify(SignatureCheck check) -> verify(check);
