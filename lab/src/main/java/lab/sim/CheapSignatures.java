@@ -1,5 +1,6 @@
 package lab.sim;
 
+import java.lang.classfile.instruction.FieldInstruction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -81,6 +82,9 @@ public final class CheapSignatures extends ClassLoader {
                 ClassDesc.of(Checksum.class.getName()),
                 call.name().stringValue(),
                 call.typeSymbol());
+          } else if (element instanceof FieldInstruction field
+              && field.name().equalsString("NATIVE")) {
+            code.iconst_0();
           } else {
             code.with(element);
           }
