@@ -550,7 +550,10 @@ final class SimulatedNode {
     return new NetworkSettings(
         machine.identity,
         Feature.append(
-            "kestrel", knowsWords() ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS) : Set.of(Feature.ROLLS)),
+            "kestrel",
+            knowsWords()
+                ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS)
+                : Set.of(Feature.ROLLS)),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

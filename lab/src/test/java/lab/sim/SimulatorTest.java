@@ -140,7 +140,8 @@ class SimulatorTest {
   @Test
   void gossipChecksEachVoteOnceAndFetchesNoBodyWhole() {
     Supplier<Map<String, Object>> cluster =
-        CheapSignatures.create(Cluster.class, "--validators 40 --full-nodes 20 --rate 20 --slots 3");
+        CheapSignatures.create(
+            Cluster.class, "--validators 40 --full-nodes 20 --rate 20 --slots 3");
     Map<String, Object> report = cluster.get();
 
     Map<?, ?> validators = (Map<?, ?>) requireNonNull(report.get("validators"));

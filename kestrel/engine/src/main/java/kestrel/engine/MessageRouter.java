@@ -1,7 +1,5 @@
 package kestrel.engine;
 
-import kestrel.protocol.wire.Ping;
-import kestrel.engine.peers.Pings;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -36,6 +34,7 @@ import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Pings;
 import kestrel.engine.peers.Prices;
 import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.StatusBeacon;
@@ -64,6 +63,7 @@ import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.Ping;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Route;

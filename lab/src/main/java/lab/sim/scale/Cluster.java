@@ -50,7 +50,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   /** The slow ones are spread evenly, and so are those that lose power, which are the last. */
   int slownessOf(int index) {
-    boolean isSlow = (index + 1) * conditions.slowPercent / 100 > index * conditions.slowPercent / 100;
+    boolean isSlow =
+        (index + 1) * conditions.slowPercent / 100 > index * conditions.slowPercent / 100;
     return conditions.slowness * (isSlow ? 3 : 1);
   }
 
@@ -82,7 +83,9 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       node.timeline.at(micros, () -> node.handle(new Event.Tick()));
     }
     runUntilSlot(0);
-    long cutMillis = params.slotStartMillis(conditions.offlineSlot) + (conditions.offlineSlot == 0 ? 0 : params.slotMillis() / 2);
+    long cutMillis =
+        params.slotStartMillis(conditions.offlineSlot)
+            + (conditions.offlineSlot == 0 ? 0 : params.slotMillis() / 2);
     doomed().forEach(node -> node.timeline.at(cutMillis * 1000, node::goOffline));
     scheduleLoad();
     runUntilSlot(conditions.warmupSlots);
@@ -94,9 +97,12 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   /** What is measured was submitted in whole slots that leave 2U for it to be finalized. */
   private void scheduleLoad() {
-    List<TimedNode> online = new ArrayList<>(nodes.subList(conditions.viaFullNodes ? conditions.validators : 0, nodes.size()));
+    List<TimedNode> online =
+        new ArrayList<>(
+            nodes.subList(conditions.viaFullNodes ? conditions.validators : 0, nodes.size()));
     online.removeAll(doomed());
-    long count = conditions.rate * params.slotMillis() * (conditions.warmupSlots + conditions.slots) / 1000;
+    long count =
+        conditions.rate * params.slotMillis() * (conditions.warmupSlots + conditions.slots) / 1000;
     for (int serial = 0; serial < count; serial++) {
       long micros = submitMicros(serial);
       ByteBuffer content = ByteBuffer.allocate(Costs.TRANSACTION_BYTES);
@@ -105,7 +111,10 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       long slot = params.slotAt(micros / 1000);
       TimedNode node = dice.oneOf(online);
       node.timeline.at(
-          micros, () -> node.submit(transaction, isMeasured(slot + 1) && isMeasured(slot + params.slotsIn(2))));
+          micros,
+          () ->
+              node.submit(
+                  transaction, isMeasured(slot + 1) && isMeasured(slot + params.slotsIn(2))));
     }
   }
 

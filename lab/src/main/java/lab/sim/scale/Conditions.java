@@ -1,11 +1,11 @@
 package lab.sim.scale;
 
-import java.util.Set;
 import java.util.EnumSet;
-import kestrel.protocol.wire.Feature;
-import lab.AnySeed;
+import java.util.Set;
 import kestrel.cli.genesis.Preset;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.wire.Feature;
+import lab.AnySeed;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -30,7 +30,9 @@ final class Conditions {
   @Option(names = "--offline", description = "How many validators lose power.")
   int offline = 0;
 
-  @Option(names = "--offline-slot", description = "The slot in whose middle they do, or 0 for genesis.")
+  @Option(
+      names = "--offline-slot",
+      description = "The slot in whose middle they do, or 0 for genesis.")
   int offlineSlot = 0;
 
   @Option(names = "--rate", description = "Transactions a second, each to a random node.")
@@ -51,7 +53,9 @@ final class Conditions {
   @Option(names = "--slowness", description = "Multiplies all costs of CPU and disk.")
   int slowness = 1;
 
-  @Option(names = "--slow-percent", description = "So many of the nodes are three times slower still.")
+  @Option(
+      names = "--slow-percent",
+      description = "So many of the nodes are three times slower still.")
   int slowPercent = 0;
 
   @Option(names = "--cores", description = "Each node's, which may be a fraction.")
@@ -81,7 +85,9 @@ final class Conditions {
         && cores > 0
         && (fullNodes > 0 || !viaFullNodes)
         && (slotMillis == null || slotMillis >= 60)
-        && Math.min(Math.min(fullNodes, offlineSlot), Math.min(offline, Math.min(rate, slowPercent))) >= 0
+        && Math.min(
+                Math.min(fullNodes, offlineSlot), Math.min(offline, Math.min(rate, slowPercent)))
+            >= 0
         && Math.min(Math.min(slots, warmupSlots), Math.min(megabits, slowness)) >= 1;
   }
 }

@@ -72,7 +72,8 @@ final class TimedNode {
     this.address = Cluster.addressOf(index);
     this.identity = Key.fromBytes(dice.hash().toBytes());
     this.timeline = new Timeline(index);
-    this.processor = new Processor(timeline, meter, cluster.conditions.cores, cluster.slownessOf(index));
+    this.processor =
+        new Processor(timeline, meter, cluster.conditions.cores, cluster.slownessOf(index));
     this.uplink = new Uplink(this, timeline, cluster.conditions.megabits);
     this.chain = new ChainDisk(cluster.genesis);
     this.signer =
@@ -205,7 +206,11 @@ final class TimedNode {
       case Effect.KeepHighSlot _, Effect.Forget _ -> {}
       case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
       case Effect.Sign(List<SigningRequest> orders) -> after(Costs.SYNC, () -> sign(orders));
-      case Effect.Finalize finalize -> after(Costs.ofFinalizing(finalize.chain().stream().mapToInt(each -> transactionsOf(each).size()).sum()), () -> finalizeBy(finalize));
+      case Effect.Finalize finalize ->
+          after(
+              Costs.ofFinalizing(
+                  finalize.chain().stream().mapToInt(each -> transactionsOf(each).size()).sum()),
+              () -> finalizeBy(finalize));
       case Effect.Diverged _,
           Effect.DivergedOnHeader _,
           Effect.DivergedOnBody _,
@@ -289,7 +294,9 @@ final class TimedNode {
     built.add(header.bodyRoot());
     if (cluster.isMeasured(build.slot())) {
       for (Transaction each : body.transactions()) {
-        meter.sample("ms from submit to a block", (timeline.now() - cluster.submitMicros(Cluster.serialOf(each))) / 1000);
+        meter.sample(
+            "ms from submit to a block",
+            (timeline.now() - cluster.submitMicros(Cluster.serialOf(each))) / 1000);
       }
     }
     handle(new Event.Built(header, body));

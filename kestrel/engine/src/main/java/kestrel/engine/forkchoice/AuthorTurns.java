@@ -135,7 +135,9 @@ public final class AuthorTurns {
   private Order inOrder(LiveBlock parent, long at, Predicate<Key> goesFirst) {
     List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, at);
     List<Turn> ranked =
-        IntStream.range(0, authors.size()).mapToObj(rank -> new Turn(rank, authors.get(rank))).toList();
+        IntStream.range(0, authors.size())
+            .mapToObj(rank -> new Turn(rank, authors.get(rank)))
+            .toList();
     return new Order(parent.header, ordered(ranked, goesFirst), ordered(ranked, isHeard));
   }
 

@@ -1,6 +1,5 @@
 package kestrel.engine.peers;
 
-import kestrel.protocol.wire.Ping;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
@@ -27,6 +26,7 @@ import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.Ping;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Route;

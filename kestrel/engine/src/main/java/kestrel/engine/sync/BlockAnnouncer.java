@@ -1,10 +1,9 @@
 package kestrel.engine.sync;
 
-import java.util.Comparator;
-import kestrel.engine.peers.Pings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +11,7 @@ import kestrel.crypto.Hash;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Pings;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
@@ -84,7 +84,8 @@ public final class BlockAnnouncer {
       long sinceMillis = known == null ? context.now() : known.sinceMillis;
       if (context.now() - sinceMillis < SPREAD_MILLIS) {
         BitSet holders = known == null ? new BitSet(0) : known.holders;
-        fresh.add(new Fresh(i, sinceMillis, new Announce.Whole(body.transactions().get(i)), holders));
+        fresh.add(
+            new Fresh(i, sinceMillis, new Announce.Whole(body.transactions().get(i)), holders));
       }
     }
     fresh.sort(Comparator.comparingLong(each -> -each.sinceMillis));
@@ -98,7 +99,8 @@ public final class BlockAnnouncer {
     listing.readers.add(peer.id);
     List<Announce.Entry> entries = new ArrayList<>(listing.ids);
     long spare = MAX_WHOLE_BYTES;
-    for (Fresh each : peer.roundTrip.isWithin(Pings.NEAR_MILLIS) ? List.<Fresh>of() : listing.fresh) {
+    for (Fresh each :
+        peer.roundTrip.isWithin(Pings.NEAR_MILLIS) ? List.<Fresh>of() : listing.fresh) {
       if (!each.holders.get(peer.seat) && each.whole.encodedLength() <= spare) {
         spare -= each.whole.encodedLength();
         entries.set(each.index, each.whole);

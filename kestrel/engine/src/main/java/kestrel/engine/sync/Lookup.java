@@ -194,7 +194,8 @@ final class Lookup {
     boolean isEarly = context.now() < firstTimeoutMillis;
     for (Turn turn : open) {
       boolean overtakes =
-          (peer.rank() < turn.rank && (claim != Claim.NONE || !isEarly)) || isQuicker(peer, claim, turn);
+          (peer.rank() < turn.rank && (claim != Claim.NONE || !isEarly))
+              || isQuicker(peer, claim, turn);
       if (!overtakes && (isEarly || Kind.of(peer).equals(Kind.of(turn.peer)))) {
         return true;
       }
