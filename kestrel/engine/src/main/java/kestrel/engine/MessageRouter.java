@@ -303,8 +303,7 @@ public final class MessageRouter {
 
   public void unpooled(List<Transaction> transactions) {
     for (Transaction transaction : transactions) {
-      recent.unpool(transaction, context.now());
-      transactionFetch.unpooled(transaction);
+      transactionFetch.unpooled(recent.unpool(transaction, context.now()));
     }
   }
 

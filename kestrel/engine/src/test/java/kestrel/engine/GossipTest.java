@@ -144,6 +144,25 @@ class GossipTest {
   }
 
   @Test
+  void whatABlockTakesBeforeThePoolHasJudgedItIsNoRefusal() {
+    for (int batch = 0; batch < 10; batch++) {
+      List<Transaction> sent =
+          IntStream.range(batch * 4000, (batch + 1) * 4000)
+              .mapToObj(i -> Transaction.ofContent(new ScaleWriter().u32(i).toBytes()))
+              .toList();
+      bench.hear(alice, new Transactions(sent));
+      bench.handle(new Event.Unpooled(sent));
+      for (int left = sent.size(); left > 0; left -= 512) {
+        bench.handle(new Event.Admitted(Math.min(left, 512)));
+      }
+    }
+
+    assertThat(bench.take(Effect.Admit.class))
+        .flatExtracting(Effect.Admit::transactions)
+        .hasSize(40_000);
+  }
+
+  @Test
   void aBodyThatNobodyHadIsAskedForAgainInTheNextSlot() {
     bench.hear(alice, new Announce(block.header(), null));
     bench.pass(500);

@@ -25,6 +25,7 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.WantTransactions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * N9, inward: takes up offers, each from one peer at a time, and hands arrivals to the pool. An
@@ -120,17 +121,26 @@ public final class TransactionFetch {
   /** A transaction is paid for on arrival, and the price comes back if the pool takes it. */
   public void pooled(RecentTransactions.Entry entry) {
     entry.holders.or(unwant(entry.transaction.shortId()));
-    Peer source = context.connections.get(entry.source);
-    if (source != null) {
+    if (refund(entry) instanceof Peer source) {
       offerSources.wasFirst(source);
       entry.isAbroad = source.isActive() && source.relays() && !source.route.asks();
+    }
+  }
+
+  /** A block may hold a transaction before the pool has judged it, and then it was no refusal. */
+  public void unpooled(RecentTransactions.Entry entry) {
+    unwant(entry.transaction.shortId());
+    refund(entry);
+  }
+
+  /** Gives the peer that had paid for it, if that is still connected. */
+  private @Nullable Peer refund(RecentTransactions.Entry entry) {
+    Peer source = context.connections.get(entry.source);
+    if (source != null) {
       source.account.refund(Budget.REFUSALS, Prices.ofValidating(entry.transaction));
     }
     entry.source = null;
-  }
-
-  public void unpooled(Transaction transaction) {
-    unwant(transaction.shortId());
+    return source;
   }
 
   /**
