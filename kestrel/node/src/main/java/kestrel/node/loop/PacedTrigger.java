@@ -7,21 +7,22 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * a transaction's work there, so pulls that keep coming are left to pile up for a moment.
  */
 public final class PacedTrigger implements Runnable {
-  private static final long GAP_MILLIS = 4;
-
   /** A quiet node's first few runs wait for nothing. */
-  private static final long SAVED_UP_MILLIS = 16 * GAP_MILLIS;
+  private static final int SAVED_UP_GAPS = 16;
 
   private final Threads threads;
   private final NodeThread thread;
   private final Clock clock;
+  private final long gapMillis;
   private final Runnable task;
   private final AtomicBoolean isPulled = new AtomicBoolean();
 
   /** Belongs to whoever has just set {@link #isPulled}. */
   private long dueMillis = Long.MIN_VALUE;
 
-  public PacedTrigger(Threads threads, NodeThread thread, Clock clock, Runnable task) {
+  public PacedTrigger(
+      Threads threads, NodeThread thread, Clock clock, long gapMillis, Runnable task) {
+    this.gapMillis = gapMillis;
     this.threads = threads;
     this.thread = thread;
     this.clock = clock;
@@ -32,7 +33,7 @@ public final class PacedTrigger implements Runnable {
   public void run() {
     if (!isPulled.getAndSet(true)) {
       long nowMillis = clock.timerMillis();
-      dueMillis = Math.max(dueMillis + GAP_MILLIS, nowMillis - SAVED_UP_MILLIS);
+      dueMillis = Math.max(dueMillis + gapMillis, nowMillis - SAVED_UP_GAPS * gapMillis);
       threads.after(thread, Math.max(0, dueMillis - nowMillis), this::fire);
     }
   }

@@ -32,6 +32,9 @@ public final class CopyNeeds {
   private static final long PATIENCE_EXTRA_MILLIS = 5000;
   private static final long STEP_MILLIS = 1000;
 
+  /** Only clients' answers wait, and a busy node asks for copies less often than this. */
+  private static final long GAP_MILLIS = 12;
+
   /** A step that is late counts in full, up to this much longer. */
   private static final long MAX_FROZEN_MILLIS = 1000;
 
@@ -64,7 +67,7 @@ public final class CopyNeeds {
   public CopyNeeds(ChainParams params, Threads threads, Clock clock, Consumer<Event> events) {
     this.threads = threads;
     this.clock = clock;
-    Runnable workSoon = new PacedTrigger(threads, NodeThread.COPIES, clock, this::work);
+    Runnable workSoon = new PacedTrigger(threads, NodeThread.COPIES, clock, GAP_MILLIS, this::work);
     this.thread =
         task -> {
           inbox.add(task);

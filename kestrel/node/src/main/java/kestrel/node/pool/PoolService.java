@@ -58,6 +58,9 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   /** The loser among rivals is told a slot after the winner, and no sooner than this. */
   private static final long LEAST_LOSS_MILLIS = 2000;
 
+  /** A client's payment waits for half of this on its way to an author. */
+  private static final long NEWS_GAP_MILLIS = 6;
+
   private final TransactionPool pool;
   private final AcceptedTransactions accepted;
   private final Header firstHead;
@@ -111,7 +114,8 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     this.afterWinner = task -> threads.after(NodeThread.SUBSCRIBERS, lossMillis, task);
     long slotMillis = chain.store().genesis().params().slotMillis();
     this.afterSlot = task -> threads.after(NodeThread.ADMIT, slotMillis, task);
-    this.reportSoon = new PacedTrigger(threads, NodeThread.POOL_NEWS, clock, this::report);
+    this.reportSoon =
+        new PacedTrigger(threads, NodeThread.POOL_NEWS, clock, NEWS_GAP_MILLIS, this::report);
     this.firstHead = chain.store().finalized();
     this.slotsInUnit = chain.store().genesis().params().slotsIn(1);
     this.placesInBlock = chain.store().genesis().params().maxTransactions();

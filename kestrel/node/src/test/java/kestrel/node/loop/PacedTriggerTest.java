@@ -13,7 +13,7 @@ class PacedTriggerTest {
     List<Long> runs = new ArrayList<>();
     Runnable trigger =
         new PacedTrigger(
-            threads, NodeThread.COPIES, threads, () -> runs.add(threads.timerMillis()));
+            threads, NodeThread.COPIES, threads, 4, () -> runs.add(threads.timerMillis()));
     for (int millis = 0; millis < 1100; millis++) {
       if (millis < 1000) {
         trigger.run();
