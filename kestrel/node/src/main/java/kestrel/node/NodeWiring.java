@@ -272,6 +272,7 @@ final class NodeWiring {
           effects.handled(event);
           copies.handled(event, engine);
           waking.follow(engine);
+          transactions.setLazy(engine.isLazy());
           presentSlot.follow(consensus);
           publisher.publish(consensus);
           blocks.follow(consensus);
