@@ -194,11 +194,6 @@ public final class Engine {
     return protocol.copies.hasCandidate();
   }
 
-  /** Whether it may hold peers' transactions unvalidated (N9). */
-  public boolean isLazy() {
-    return protocol.laziness.isAllowed();
-  }
-
   /** Whether it takes no gossip of transactions (N13.1). */
   public boolean isResting() {
     return protocol.isResting();

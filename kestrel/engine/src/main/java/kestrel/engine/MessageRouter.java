@@ -1,6 +1,5 @@
 package kestrel.engine;
 
-import kestrel.engine.gossip.Laziness;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -76,7 +75,6 @@ import kestrel.protocol.wire.Wants;
 public final class MessageRouter {
   private final PeerContext context;
   private final Consensus consensus;
-  final Laziness laziness;
   private final RecentTransactions recent = new RecentTransactions();
   final PeerConnections roster;
   private final StatusBeacon beacon;
@@ -113,7 +111,6 @@ public final class MessageRouter {
     this.claims = new ClaimGossip(context);
     this.idleKeys = new IdleKeys(context);
     this.transactionGossip = new TransactionGossip(context, recent, routes);
-    this.laziness = new Laziness(context);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch = new TransactionFetch(context, recent, admission);
     this.sync = new Sync(context, recent);

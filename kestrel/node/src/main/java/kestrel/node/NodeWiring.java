@@ -272,7 +272,6 @@ final class NodeWiring {
           effects.handled(event);
           copies.handled(event, engine);
           waking.follow(engine);
-          transactions.setLazy(engine.isLazy());
           presentSlot.follow(consensus);
           publisher.publish(consensus);
           blocks.follow(consensus);

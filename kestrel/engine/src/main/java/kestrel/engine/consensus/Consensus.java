@@ -720,11 +720,6 @@ public final class Consensus implements SyncView, SyncInputs {
     return isDiverged() ? progress.notedHead() : tree.head();
   }
 
-  /** Whether one of its keys may author a child of the head in one of these slots. */
-  public boolean authorsBy(long first, long last) {
-    return authoring.authorsIn(first, last);
-  }
-
   /** What this node will probably be asked to build when the next slot starts, if anything. */
   public Effect.@Nullable Build likelyBuild() {
     return isDiverged() || !isCaughtUp() ? null : authoring.likelyBuild();

@@ -104,7 +104,7 @@ public final class AuthorTurns {
     return new Likely(slot + 1, nextOrder.turns.getFirst());
   }
 
-  public List<Turn> inOrder(LiveBlock parent, long at) {
+  private List<Turn> inOrder(LiveBlock parent, long at) {
     List<Key> authors = AuthorSchedule.authors(genesis, parent.nextAuthors, parent.header, at);
     List<Turn> voters = new ArrayList<>();
     List<Turn> others = new ArrayList<>();

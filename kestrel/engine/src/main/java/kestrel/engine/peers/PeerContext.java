@@ -87,7 +87,7 @@ public final class PeerContext {
     return nowMillis;
   }
 
-  public long slot() {
+  long slot() {
     return consensus.clock().slot();
   }
 
@@ -155,10 +155,6 @@ public final class PeerContext {
       movedMillis = nowMillis;
     }
     return slot() >= retrySlots() && nowMillis - movedMillis >= units(RETRY_UNITS);
-  }
-
-  public boolean hasClients() {
-    return nowMillis < watchedUntilMillis;
   }
 
   /** N13.1: whether the node needs votes and transactions for its own keys or clients. */

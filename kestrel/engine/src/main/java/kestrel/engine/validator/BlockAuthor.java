@@ -1,6 +1,5 @@
 package kestrel.engine.validator;
 
-import java.util.stream.LongStream;
 import java.util.List;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
@@ -118,12 +117,6 @@ public final class BlockAuthor {
       next = due > nowMillis ? Math.min(next, due) : next;
     }
     return next;
-  }
-
-  public boolean authorsIn(long first, long last) {
-    return LongStream.rangeClosed(Math.max(0, first), last)
-        .anyMatch(slot ->
-            turns.inOrder(tree.head(), slot).stream().anyMatch(turn -> keys.holds(turn.author())));
   }
 
   /** A guess at the next slot's build, which changes nothing. */

@@ -94,8 +94,6 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   private volatile boolean hasSeemedCurrent;
 
   private volatile boolean isCaughtUp;
-  private volatile boolean isLazy;
-  private final Unvalidated unvalidated;
 
   public PoolService(
       Blockchain chain,
@@ -121,7 +119,6 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     this.firstHead = chain.store().finalized();
     this.slotsInUnit = chain.store().genesis().params().slotsIn(1);
     this.placesInBlock = chain.store().genesis().params().maxTransactions();
-    this.unvalidated = new Unvalidated(chain.importer(), 2 * slotsInUnit, 4 * placesInBlock);
     this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
     this.pool =
         new TransactionPool(
@@ -166,10 +163,6 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     if (hasLatestBlocks()) {
       hasSeemedCurrent = true;
     }
-    admitting.execute(() -> {
-      validateDue();
-      unvalidated.tryAgain(pool.head());
-    });
     checkSoon.run();
   }
 
@@ -222,21 +215,6 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     admitting.execute(this::admitWaiting);
   }
 
-  /** For the consensus thread. */
-  public void setLazy(boolean lazy) {
-    if (lazy != isLazy) {
-      isLazy = lazy;
-      admitting.execute(this::validateDue);
-    }
-  }
-
-  private void validateDue() {
-    List<Transaction> due = unvalidated.takeDue(isLazy, pool.head());
-    if (!due.isEmpty()) {
-      takeTogether(() -> pool.offerAll(due));
-    }
-  }
-
   /** What several peers have sent is checked together, which makes each signature cheaper. */
   private void admitWaiting() {
     List<Transaction> all = new ArrayList<>();
@@ -244,12 +222,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
       all.addAll(next);
     }
     if (!all.isEmpty()) {
-      if (isLazy) {
-        unvalidated.hold(all, pool.head(), pool.head().slot() >= wallSlot.getAsLong());
-      } else {
-        validateDue();
-        takeTogether(() -> pool.offerAll(all));
-      }
+      takeTogether(() -> pool.offerAll(all));
       events.accept(new Event.Admitted(all.size()));
     }
   }
@@ -286,7 +259,6 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
 
   @Override
   public void gone(Transaction transaction) {
-    unvalidated.remove(transaction);
     notes.add(new Note(Change.GONE, RankedTransaction.notReady(transaction)));
     reportSoon.run();
   }
