@@ -1,0 +1,70 @@
+# One record for each transaction
+
+**The problem.** At 9325c9d4, `bin/lab bench rate --cores 16` finalized 12,200 and 12,100 a second on a quiet machine, with 4 of the 16 cores busy. Three cores of a crowded one gave the same.
+We had expected the builder to be the limit, at about 26,000. It worked for a quarter of the time. A profile of waits showed the RPC threads **blocked on the pool's lock for 115 µs a payment**.
+A payment took that lock four or five times, and did 33 µs of work under it in its life. So it was always held, and each handover was a wake-up.
+
+## Where the time went
+
+By async-profiler, in µs a payment, for one node on three crowded cores that carried all it could: 11,400 a second before, and 21,400 after. The second column also has the gains of the builder and of RPC from the same day.
+Larger groups make every stage cheaper, so the stages that nobody changed show how much of a gain is that: about a third. Floors are modelled, from a miss of 15 ns when overlapped and a field product of 1.6 ns.
+
+| Stage | 9325c9d4 | Now | Floor |
+|---|---|---|---|
+| Signature | 17 | 12 | 3 |
+| `validate` and `identify`, the index's call apart | 14 | 7 | 0 |
+| Trials, with their lookups | 29 | 14 | 3 |
+| **Under the pool's lock** | **32** | **9** | 1 |
+| RPC, sockets and notices | 39 | 15 | 2 |
+| The builder's thread, but for the pool | 17 | 10 | 1.5 |
+| Trie, rows, bodies and indexes | 21 | 14 | 3.3 |
+| Journal and copies | 11 | 4 | 3 |
+| The engine | 11 | 5 | 1.6 |
+| Collector and compiler | 18 | 13 | 0 |
+| All | 221 | 105 | 18 |
+
+## The changes, and what each gained
+
+Each gain is of its own stage, in those two profiles. They landed together, so we have no rate for each.
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| Senders' fronts are sorted only when an author asks (`Lineup`). Four trees were updated at each arrival and each inclusion | Keeping the orders | 6.7 | Under 0.5 |
+| One table by hash (`KnownTransaction`), where the pool, the recent blocks and the records had one each; and links in place of searches | Taking a payment, without those orders | 9.8 | 3.2 |
+| The same | A block, and its finality, without orders or notices | 6.9 | 3.8 |
+| One `Selection` for all the passes over a block. Each pass had walked all that the block held | Choosing | 6.2 | 1.1 |
+| Watchers hear of blocks outside the lock (`Notices`) | Notices under the lock | About 1.4 | 0 |
+| A group takes the lock four times, where each of its 64 did | Waiting for the lock | 115 | Not profiled again |
+| Checks after a head go in groups, and record no trial | `check` | 1.6 | 0.6 |
+| A busy journal rests for 25 ms. Alone, in a prototype, that took its thread from 18 to 10 at 4,000 a second | The journal's thread | 7.4 | 3.0 |
+
+**No step for a head reads the whole pool any more.** These did:
+
+| Step | Now |
+|---|---|
+| Expiry, once any era had ended | An order by last block |
+| Dropping what is too old, and ageing gaps | The oldest first, and only the gaps that are not yet stuck |
+| Gossip's sweep, for each peer that is owed offers | It goes on from the peer's `Bookmark`, and looks at four blocks' worth at most |
+| Taking stock, for the least priority wanted | Two counters, and the top three blocks' worth |
+| Looking for what to offer again | Only what has been pooled for 2U is sorted (`Leftovers`) |
+
+So the engine's passes no longer rest for up to a second behind a full pool. A reorg still reads all that is kept, once, to find what it puts in doubt, and a peer's going clears a bit in each of the engine's entries.
+
+## Options that lost
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| A lock for each group of senders | At 9 µs the one lock allows over 100,000 a second, and the builder's thread, at 11, comes first. Eviction, the rooms and the wait limit each compare all senders, so they would need a second lock or a weaker promise |
+| The engine shares the pool's record | It is replayed from its events, and in the simulator many engines hold one transaction. So it has one table of its own, where it had two. Copies keep their entry, which only a node's own transactions have |
+| A queue of offers for each peer | 34 peers times a full pool, and work for each peer at each arrival |
+| Cutting the old sweep into slices | No long pause, but a payment's wait would grow with the pool |
+| Telling a new watcher its first status outside the lock too | `tessera_submitAndWait` takes silence for a refusal, and would have searched the index whenever a block was being told |
+| One class for `Recall` and `KeeperInquiries` | They already share the reading of pages and the one `restore`. What is left differs in every branch: one never gives up, and the other must |
+
+**The pool is not shorter.** `txpool` had 4,163 lines. It now has about 2,700, and knows nothing of clients, but `accepted` has 2,300. `TransactionPool` went from 662 lines to 470, and the cycle between it and the records is gone.
+
+## What stands in the way
+
+The program is still called four times for a payment that waits for no second head, and once more by the index. Two would need `admit` to answer the pool too, which changes X7 and the program, or [a lazy pool](lazy-pool.md).
