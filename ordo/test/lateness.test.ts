@@ -94,3 +94,12 @@ test("a pair's other node drafts after a third of a slot, though T is longer (G6
     1166,
   );
 });
+
+test("a block of turn 0 that passes over a slot waits for half a slot at most", () => {
+  const node = holding(members[0], 2, 0, "valid");
+  Object.assign(node.slots, { width: 500 });
+  assert.equal(
+    timeOf(node, (it) => it.includes("voted")),
+    1250,
+  );
+});

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.ByteBuffer;
@@ -81,6 +82,9 @@ public final class CheapSignatures extends ClassLoader {
                 ClassDesc.of(Checksum.class.getName()),
                 call.name().stringValue(),
                 call.typeSymbol());
+          } else if (element instanceof FieldInstruction field
+              && field.name().equalsString("NATIVE")) {
+            code.iconst_0();
           } else {
             code.with(element);
           }

@@ -25,11 +25,13 @@ import kestrel.engine.forkchoice.ExecutionOrder;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.HeaderAdmission;
+import kestrel.engine.forkchoice.ImportPace;
 import kestrel.engine.forkchoice.LateRivals;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.LiveHeaderBudget;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.forkchoice.WantedBodies;
+import kestrel.engine.forkchoice.WordPool;
 import kestrel.engine.grandpa.Finalizer;
 import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.grandpa.VotePool;
@@ -47,6 +49,7 @@ import kestrel.engine.validator.SavedHeaders;
 import kestrel.engine.validator.SealRules;
 import kestrel.engine.validator.ShadowVoter;
 import kestrel.engine.validator.Voter;
+import kestrel.engine.validator.WordSender;
 import kestrel.engine.validator.WriteSequencer;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
@@ -65,6 +68,7 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Roll;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +86,9 @@ public final class Consensus implements SyncView, SyncInputs {
   private final ChainProgress progress;
   private final HeartbeatSender beating;
   private final Outbox outbox = new Outbox();
+  private final WordPool words;
+  private final ImportPace pace;
+  private final WordSender speaking;
   private final AuthorTurns turns;
   private final BlockTree tree;
   private final LateRivals rivals;
@@ -124,7 +131,8 @@ public final class Consensus implements SyncView, SyncInputs {
     isConformanceTarget = limits.equals(EngineLimits.NONE);
     clock = new SlotClock(genesis.params(), start.startedMillis(), checkpoint.header());
     freshness = new Freshness(start.challenge());
-    turns = new AuthorTurns(genesis, clock, this::threshold);
+    words = new WordPool(genesis, clock, this::isOwn);
+    turns = new AuthorTurns(genesis, clock, words, this::threshold);
     tree = new BlockTree(checkpoint, clock, turns, freshness);
     rivals = new LateRivals(genesis.params(), clock, tree, turns);
     progress = new ChainProgress(genesis.params(), tree, clock, start.launch() && clock.slot() < 0);
@@ -141,6 +149,8 @@ public final class Consensus implements SyncView, SyncInputs {
     SealRules seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
     claims =
         new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
+    pace = new ImportPace(genesis.params(), tree, clock, this::isBacked);
+    speaking = new WordSender(genesis.params(), words, pace, seals);
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, turns, keys, seals, heartbeats, outbox);
     expiry = new Expiry(tree, clock);
@@ -186,6 +196,7 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     votes(arrivals.votes());
     heartbeats(arrivals.heartbeats());
+    words(arrivals.words());
     for (Header header : arrivals.headers()) {
       placement.needed().add(header.id());
       header(header);
@@ -316,6 +327,15 @@ public final class Consensus implements SyncView, SyncInputs {
     }
   }
 
+  public void words(List<Word> batch) {
+    for (Word word : batch) {
+      if (words.hold(word, tree.head())) {
+        turns.noteWord();
+        outbox.tell(new News.WordHeld(word));
+      }
+    }
+  }
+
   public void roll(Roll roll) {
     heartbeats(List.of(roll.heartbeat()));
     rolls.hold(roll);
@@ -374,6 +394,9 @@ public final class Consensus implements SyncView, SyncInputs {
   /** A local fault is no verdict, and is not reported here. */
   public void executed(Hash hash, boolean valid) {
     if (!isDiverged()) {
+      if (valid && tree.find(hash) instanceof LiveBlock block) {
+        pace.noteValid(block);
+      }
       tree.giveVerdict(hash, valid);
       placement.executed(hash);
     }
@@ -396,6 +419,7 @@ public final class Consensus implements SyncView, SyncInputs {
     hold(signatures.repeated(), true);
     hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
+    words(signatures.words());
     signatures.sealed().forEach(this::takeWhole);
   }
 
@@ -428,6 +452,7 @@ public final class Consensus implements SyncView, SyncInputs {
       votes.enterSet(checkpoint());
       keys.noteSetChanged(before);
       turns.noteSetChanged();
+      words.noteSetChanged(votes.set());
       heartbeats.noteSetChanged();
       voting =
           new Voter(genesis.params(), tree, finalizing::destination, votes, keys, shadow, outbox);
@@ -522,7 +547,8 @@ public final class Consensus implements SyncView, SyncInputs {
         || voting.wake(clock.timerMillis())
         || voting.propose()
         || voting.prevote(clock.timerMillis(), clock.nowMillis() < rivalsDueMillis())
-        || voting.precommit(clock.timerMillis());
+        || voting.precommit(clock.timerMillis())
+        || (!isConformanceTarget && speaking.speak());
   }
 
   private long rivalsDueMillis() {
@@ -621,7 +647,9 @@ public final class Consensus implements SyncView, SyncInputs {
     }
     long dutiesMillis =
         Math.min(
-            upcoming(authoring.nextWindowMillis(clock.nowMillis())),
+            Math.min(
+                upcoming(authoring.nextWindowMillis(clock.nowMillis())),
+                upcoming(speaking.dueMillis())),
             Math.min(upcoming(beating.patienceMillis()), upcoming(rivalsDueMillis())));
     long timersMillis =
         Math.min(
@@ -784,6 +812,19 @@ public final class Consensus implements SyncView, SyncInputs {
 
   public boolean wouldHold(Heartbeat heartbeat) {
     return heartbeats.wouldHold(heartbeat);
+  }
+
+  public boolean wouldHold(Word word) {
+    return words.wouldHold(word, tree.head());
+  }
+
+  /** B2, for a child of the head in a slot that is about to begin. */
+  public List<Key> authorsOf(long slot) {
+    return words.authorsOf(slot, tree.head());
+  }
+
+  public boolean isOwn(Key key) {
+    return keys.holds(key);
   }
 
   public boolean wouldHold(Roll roll) {

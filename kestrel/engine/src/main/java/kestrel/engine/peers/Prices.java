@@ -26,6 +26,7 @@ import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.Ping;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Route;
@@ -38,6 +39,7 @@ import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
 import kestrel.protocol.wire.WitnessAnswer;
+import kestrel.protocol.wire.Words;
 
 /**
  * What peers are charged (N4). The prices are round estimates and not readings of a clock, so the
@@ -104,6 +106,8 @@ public final class Prices {
       case Announce announce -> announce.entries() == null ? 0 : announce.entries().size();
       case Votes votes -> votes.signatures().size();
       case Heartbeats batch -> batch.heartbeats().size();
+      case Ping _ -> 50;
+      case Words batch -> 10L * batch.words().size();
       case Roll roll -> 100L + roll.values().size();
       case Claims claims -> 100L * claims.asks().size();
       case Folded folded -> 10L * folded.challenges().size();
