@@ -18,6 +18,11 @@ const vaults = [1, 2, 3].map((threshold) =>
   u8aToHex(createKeyMulti(senders.map(({ id }) => id), threshold)),
 );
 
+const LEAVING_DUST = [
+  tx.balances.transferAll(senders[0].id, true),
+  tx.balances.transferAllowDeath(senders[0].id, 5n),
+];
+
 export class Payers {
   private readonly proposals: { call: Call; threshold: number; height: number }[] = [];
   private readonly nonces = new Map<Person, number>();
@@ -63,6 +68,7 @@ export class Payers {
       () => this.payment(keepAlive),
       () => tx.utility[random.pick(["batch", "batchAll", "forceBatch"])](payments()),
       () => tx.utility.forceBatch(payments()),
+      () => (keepAlive ? this.payment(true) : tx.utility.batch(LEAVING_DUST)),
       () => tx.utility.batchAll([tx.store.put("0x01", "0x02"), tx.store.delete("0x01")]),
     ])();
   }

@@ -84,7 +84,9 @@ class EventFeedTest {
         .containsExactly("NewAccount", "Transfer", "TransactionFeePaid");
     assertThat(readAll(List.of(node), List.of(TestNetwork.key(0).toString()), 1))
         .map(each -> each.get("name").asString() + " " + each.get("transaction"))
-        .containsExactly("NewAccount null", "Deposit null");
+        .containsOnly("Authored null", "NewAccount null", "Deposit null")
+        .containsOnlyOnce("NewAccount null", "Deposit null")
+        .containsSequence("Authored null", "NewAccount null", "Deposit null");
   }
 
   @Test
