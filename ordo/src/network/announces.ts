@@ -25,6 +25,8 @@ import type { TransactionGossip } from "./transactions.js";
 
 const REMEMBERED_ANNOUNCES = 16;
 const AUTHOR_PEERS = 16;
+/** Of whole transactions, for a peer that is not near. A near one can ask for what it lacks (N16). */
+const WHOLE_BYTES = 2 ** 15;
 
 const checkInput = Buffer.alloc(64);
 
@@ -36,8 +38,8 @@ export function entryOf(block: Hash, transaction: Hash): string {
 }
 
 export class Announces {
-  /** The last blocks that this node announced, with entries. */
-  private readonly announced = new Recent<Frames>(REMEMBERED_ANNOUNCES);
+  /** For the last blocks that this node announced: the announcement with entries that suits a peer. */
+  private readonly announced = new Recent<(peer: Peer) => Frames>(REMEMBERED_ANNOUNCES);
 
   constructor(
     private readonly node: Node,
@@ -54,8 +56,8 @@ export class Announces {
     // A block that is far from the current slot is fetched by those who need it.
     const { slot, slots } = this.node.consensus;
     if (Math.abs(header.slot - slot) > slots.inSlots(STALE_UNITS)) return;
-    const full = this.announced.obtain(header.hash, () => this.compact(header, body));
-    const bare = body.length > 0 ? frame({ type: "announce", header, entries: null }) : full;
+    const full = this.announced.obtain(header.hash, () => this.withEntries(header, body));
+    const bare = frame({ type: "announce", header, entries: body.length > 0 ? null : [] });
     // The author's own block is not yet in its tree. Its peers can have had entries from nobody else.
     const unasked = this.node.tree.get(header.hash)
       ? []
@@ -64,19 +66,40 @@ export class Announces {
           .slice(0, AUTHOR_PEERS);
     for (const peer of this.peers.connected) {
       if (peer.status.head === header.hash || peer.announced.includes(header.hash)) continue;
-      peer.send(peer.wants.entries || unasked.includes(peer) ? full : bare);
+      peer.send(peer.wants.entries || unasked.includes(peer) ? full(peer) : bare);
     }
   }
 
-  compact(header: Header, body: Body): Frames {
-    const entries = hashesOf(body).map((hash, index) => {
-      return this.transactions.isFresh(shortId(hash)) ? body[index] : entryOf(header.hash, hash);
-    });
+  /** Each form is made only once a peer needs it. */
+  private withEntries(header: Header, body: Body): (peer: Peer) => Frames {
+    let [ids, near, far]: [string[]?, Frames?, Frames?] = [];
+    return ({ isNear }) => {
+      ids ??= hashesOf(body).map((hash) => entryOf(header.hash, hash));
+      if (isNear) return (near ??= this.compact(header, ids));
+      return (far ??= this.compact(header, this.withNewestWhole(ids, body)));
+    };
+  }
+
+  private withNewestWhole(ids: string[], body: Body): (string | Transaction)[] {
+    const entries: (string | Transaction)[] = [...ids];
+    const now = performance.now();
+    const ages = hashesOf(body).map((hash) => this.transactions.ageOf(shortId(hash), now));
+    const fresh = [...ages.keys()].filter((it) => ages[it] < this.node.consensus.slots.T / 2);
+    let leftBytes = WHOLE_BYTES;
+    for (const index of fresh.sort((a, b) => ages[a] - ages[b])) {
+      if (body[index].length > leftBytes) continue;
+      leftBytes -= body[index].length;
+      entries[index] = body[index];
+    }
+    return entries;
+  }
+
+  compact(header: Header, entries: (string | Transaction)[]): Frames {
     return frame({ type: "announce", header, entries });
   }
 
   takeWant(peer: Peer, { block }: Message<"wantEntries">): void {
-    const full = this.announced.obtain(block, () => undefined);
+    const full = this.announced.obtain(block, () => undefined)?.(peer);
     if (full && (peer.allowance.wantedBytes -= byteLength(full.frames)) >= 0) peer.send(full);
   }
 

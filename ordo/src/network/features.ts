@@ -1,6 +1,6 @@
 /** What a node understands beyond the first protocol, as its Hello says (N3.1). */
 
-const BITS = { rolls: 3n, accounts: 4n, words: 5n };
+const BITS = { rolls: 3n, accounts: 4n, words: 5n, pings: 6n };
 export type Feature = keyof typeof BITS;
 
 /** These name no feature, but nodes of version 0.2.0 look for them. */

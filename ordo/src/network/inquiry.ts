@@ -9,7 +9,7 @@ import type { Slots } from "../core/consensus/slots.js";
 import { attentiveMillis } from "../steps.js";
 import type { Peer } from "./peer.js";
 
-export type Claimant = Pick<Peer, "credit" | "isMember" | "isVetted" | "closedBy" | "noteMiss">;
+export type Claimant = Pick<Peer, "credit" | "isMember" | "isVetted" | "closedBy" | "noteMiss" | "roundTripMillis">;
 
 export interface Need {
   key: string;
@@ -37,6 +37,9 @@ interface Turn {
   owesAnswer: boolean;
 }
 
+/** A nearer peer is asked too only if it should be sooner by this, even after two round trips (N16). */
+const OVERTAKING_MILLIS = 20;
+
 const isConnected = ({ peer }: Turn) => !peer.closedBy;
 
 export class Inquiry {
@@ -56,6 +59,13 @@ export class Inquiry {
     private readonly now = attentiveMillis,
   ) {}
 
+  /** For some of the things that it stands for, whose ways now part from the others'. */
+  copy(): Inquiry {
+    const copy = Object.assign(new Inquiry(this.slots), this);
+    copy.turns = this.turns.map((turn) => ({ ...turn }));
+    return copy;
+  }
+
   get awaited(): Claimant | undefined {
     return this.open?.peer;
   }
@@ -69,10 +79,20 @@ export class Inquiry {
   }
 
   /** For something large: whether that peer is too slow to be asked beside one that stands as high. */
-  isCoveredFor({ isVetted, isMember, pace }: Peer): boolean {
+  isCoveredFor(other: Peer): boolean {
+    const { isVetted, isMember, pace } = other;
+    if (this.mayOvertake(other, this.now()) && !pace.isOverdue) return false;
     const covers = ({ peer, owesAnswer }: Turn) =>
       owesAnswer && !peer.closedBy && peer.isVetted >= isVetted && peer.isMember >= isMember;
     return this.turns.some(covers) && !pace.mayOvertake(this.firstMillis!);
+  }
+
+  /** It stands as high as the awaited peer, and is so much nearer that it would deliver well before. */
+  private mayOvertake({ credit, isMember, roundTripMillis = Infinity }: Claimant, now: number) {
+    const awaited = this.open?.peer;
+    if (!awaited || credit < awaited.credit || isMember < awaited.isMember) return false;
+    const expectedMillis = this.askedMillis! + (awaited.roundTripMillis ?? 0);
+    return now + 2 * roundTripMillis + OVERTAKING_MILLIS < expectedMillis;
   }
 
   /** Whom to ask now: the next in turn, and any who overrides it. The caller asks them all. */
@@ -131,7 +151,7 @@ export class Inquiry {
     for (const turn of turns) {
       // Anyone can have itself dialled, so all who are no members hold a member back for one wait.
       const hasWaited = turn.peer.isMember && now >= turn.againMillis + waitMillis;
-      const isOverriding = hasWaited && !this.open?.peer.isMember;
+      const isOverriding = (hasWaited && !this.open?.peer.isMember) || this.mayOvertake(turn.peer, now);
       const isHeldBack = this.open && turn.peer.credit <= this.open.peer.credit && !isOverriding;
       if (isHeldBack || turn.againMillis > now || !isConnected(turn)) continue;
       const score = -10 * turn.lap + turn.peer.credit + Math.random();

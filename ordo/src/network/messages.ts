@@ -20,7 +20,6 @@ import {
   ensure,
   fixed,
   fixedHex,
-  hexList,
   nonEmpty,
   option,
   ranged,
@@ -50,6 +49,7 @@ import { SIGNATURE_BYTES } from "../core/crypto.js";
 import { NodeName } from "../pool/kept.js";
 import { SUMMARY_BYTES } from "../pool/nonce-marks.js";
 import { Priority } from "../core/execution/priority.js";
+import { shortIds } from "./short-ids.js";
 
 export const VERSION = 1;
 export const MAX_MESSAGE_BYTES = [262_144, 33_554_432];
@@ -87,7 +87,7 @@ function either<A, B>(a: Codec<A>, b: Codec<B>, isA: (value: A | B) => boolean):
 
 const isHex = (value: unknown) => typeof value === "string";
 
-const ShortIds = hexList(8, MAX_TRANSACTIONS);
+const ShortIds = shortIds(MAX_TRANSACTIONS);
 /** A short id, and then its check. */
 const Entry = either(fixedHex(10), Transaction, isHex);
 /** A `u64` that an answer must repeat, and that a double might round. */
@@ -209,6 +209,7 @@ const FIELDS = {
   route: struct({ distance: ranged(u8, 0, NO_WAY), asks: bool }),
   roll: Roll,
   words: struct({ words: nonEmpty(vec(Word, 64)) }),
+  ping: struct({ value: fixedHex(8), isAnswer: bool }),
 };
 
 export type MessageType = keyof typeof FIELDS;

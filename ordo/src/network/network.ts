@@ -15,6 +15,7 @@ import { NonceQuestions } from "./nonce-questions.js";
 import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
+import { Pings } from "./pings.js";
 import { Recall } from "./recall.js";
 import { RollGossip } from "./rolls.js";
 import { Routes } from "./routes.js";
@@ -71,6 +72,7 @@ export class Network {
     node.nonceQuestions = new NonceQuestions(node, peers, seeking, new Keeping(node, peers));
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);
+    new Pings(node, peers);
     const offers = (this.offers = new Offers(node, peers, transactions));
     new Announces(node, peers, transactions, this.sync);
     new ClaimGossip(node, peers);

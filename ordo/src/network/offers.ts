@@ -172,6 +172,8 @@ class Queue {
 export class Offers {
   private readonly pooled = new Map<string, Offer>();
   private readonly queues = new WeakMap<Peer, Queue>();
+  /** They go into the queues together, which is quicker than one by one. */
+  private readonly fresh: Offer[] = [];
   private slotMillis = performance.now();
   private count = 0;
   /** In a row. */
@@ -211,7 +213,7 @@ export class Offers {
     const holders = this.gossip.holdersOf(id);
     const offer = { id, entry, holders, rank, lastRank, order, depth, isLocal, waited: 0 };
     this.pooled.set(id, offer);
-    this.enqueue(offer);
+    this.fresh.push(offer);
   }
 
   /** N5: some that are ready, and that blocks with room have passed over slot after slot. */
@@ -226,11 +228,17 @@ export class Offers {
     return ids;
   }
 
-  private enqueue(offer: Offer): void {
-    for (const peer of this.peers.connected) this.queues.get(peer)!.push(offer);
+  private enqueueFresh(): void {
+    if (this.fresh.length === 0) return;
+    const fresh = this.fresh.splice(0);
+    for (const peer of this.peers.connected) {
+      const queue = this.queues.get(peer);
+      if (queue) for (const offer of fresh) queue.push(offer);
+    }
   }
 
   joined(peer: Peer): void {
+    this.enqueueFresh();
     const queue = new Queue();
     for (const offer of this.pooled.values()) queue.push(offer);
     this.queues.set(peer, queue);
@@ -245,12 +253,13 @@ export class Offers {
       else if (pool.mayBeStale(offer.entry)) continue;
       // After 5U, 10 more, 20 more and so on.
       else if (hasRoom && Math.log2(++offer.waited / STALE_UNITS + 1) % 1 === 0)
-        this.enqueue(offer);
+        this.fresh.push(offer);
     }
   }
 
   onSlot(): void {
     const { store } = this.node;
+    this.enqueueFresh();
     for (const peer of this.peers.connected) {
       const queue = this.queues.get(peer)!;
       queue.beginSlot(peer.wants);
@@ -263,6 +272,7 @@ export class Offers {
   /** Half of a slot's offers are spread over it, so that a late high tip still finds room. */
   flush(peer: Peer): void {
     const { pool, store, consensus } = this.node;
+    this.enqueueFresh();
     const queue = this.queues.get(peer)!;
     if (queue.hasNothingFor(peer.wants)) return;
     const passed = Math.min((performance.now() - this.slotMillis) / consensus.slots.millis, 1);

@@ -24,6 +24,7 @@ import { PeerClock } from "./peer-clock.js";
 export const MAX_OUTSTANDING = 16;
 /** Others are asked long before this, but a late answer is still taken (N6). */
 const REQUEST_TIMEOUT_MILLIS = 120_000;
+const NEAR_MILLIS = 20;
 /** Roughly what a precommit or a header takes to hold, besides a header's bytes. */
 const ITEM_BYTES = 500;
 
@@ -80,6 +81,8 @@ export class Peer extends Link {
   leadMillis?: number;
   readonly clock = new PeerClock();
 
+  /** N16. A peer can seem further than it is, but never nearer. */
+  roundTripMillis?: number;
   readonly pace = new Pace();
   /** The last blocks that it announced. */
   announced: Hash[] = [];
@@ -147,6 +150,10 @@ export class Peer extends Link {
   /** N3.1: what belongs to a feature goes only to a peer that has it. */
   knows(feature: Feature): boolean {
     return !!this.greeting?.features.includes(feature);
+  }
+
+  get isNear(): boolean {
+    return (this.roundTripMillis ?? Infinity) <= NEAR_MILLIS;
   }
 
   get allowance(): Ledger["allowance"] {

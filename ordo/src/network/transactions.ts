@@ -16,17 +16,20 @@ const MAX_BATCH_BYTES = 2 ** 20;
 
 /** What is known of a short id that was heard of lately. Its first holder's allowance pays for it. */
 interface Sighting {
+  readonly id: string;
   readonly unit: number;
   /** The peers that say they have it. */
   readonly holders: Peer[];
   arrivedMillis?: number;
+  /** While it is awaited. Those that have been asked for together share one. */
+  inquiry?: Inquiry;
 }
 
 export class TransactionGossip {
   /** Oldest first. They expire, so that a transaction that was refused gets another chance. */
   private readonly sightings = new Map<string, Sighting>();
   /** In the order in which their waits end. */
-  private readonly awaited = new Map<string, Inquiry>();
+  private readonly awaited = new Map<Inquiry, Sighting[]>();
 
   constructor(
     private readonly node: Node,
@@ -57,7 +60,8 @@ export class TransactionGossip {
     let sighting = this.sightings.get(id);
     if (!sighting) {
       if (holder && --holder.allowance.newIds < 0) return;
-      sighting = { unit: this.node.consensus.clock.timerUnit, holders: [] };
+      const unit = this.node.consensus.clock.timerUnit;
+      sighting = { id, unit, holders: [], arrivedMillis: undefined, inquiry: undefined };
       this.sightings.set(id, sighting);
     }
     if (holder && !sighting.holders.includes(holder)) sighting.holders.push(holder);
@@ -67,15 +71,16 @@ export class TransactionGossip {
   /** Notes that a transaction is here, and need not be fetched. */
   arrive(id: string, from?: Peer): void {
     const sighting = this.sight(id, from);
-    this.awaited.delete(id);
-    if (sighting) sighting.arrivedMillis ??= performance.now();
+    if (!sighting) return;
+    sighting.inquiry = undefined;
+    sighting.arrivedMillis ??= performance.now();
   }
 
-  /** For a block's transaction: whether it came so lately that peers probably lack it. */
-  isFresh(id: string): boolean {
-    const { arrivedMillis } = this.sightings.get(id) ?? {};
-    if (!arrivedMillis) return !this.node.pool.entries.has(id);
-    return performance.now() - arrivedMillis < this.node.consensus.slots.T / 2;
+  /** For a block's transaction: how long it has been here. Peers probably lack the newest. */
+  ageOf(id: string, now: number): number {
+    const arrivedMillis = this.sightings.get(id)?.arrivedMillis;
+    if (arrivedMillis) return now - arrivedMillis;
+    return this.node.pool.entries.has(id) ? Infinity : 0;
   }
 
   /** Peers are added to it until the sighting lapses. */
@@ -84,35 +89,50 @@ export class TransactionGossip {
   }
 
   takeOffer(peer: Peer, { ids }: Message<"haveTransactions">): void {
-    const { pool, consensus } = this.node;
+    const { pool } = this.node;
+    /** For each inquiry that these ids are in: the one that follows it, if this peer is asked. */
+    const successors = new Map<Inquiry | undefined, Inquiry | undefined>();
     const wanted = ids.filter((id) => {
       const sighting = this.sight(id, peer);
       pool.arrivals.hasten(id, peer.origin);
-      if (!sighting || sighting.arrivedMillis || pool.find(id)) return false;
-      if (!this.awaited.has(id)) this.awaited.set(id, new Inquiry(consensus.slots));
-      return this.nextHolders(id, [peer]).length > 0;
+      if (!sighting || sighting.arrivedMillis) return false;
+      const { inquiry } = sighting;
+      if (!successors.has(inquiry)) successors.set(inquiry, this.askNext(inquiry, [peer]).next);
+      const next = successors.get(inquiry);
+      if (!next || pool.find(id)) return false;
+      this.await(sighting, next);
+      return true;
     });
     this.sendIds(peer, "wantTransactions", wanted);
   }
 
-  /** Each is asked once. */
-  private nextHolders(id: string, holders: Peer[]): Peer[] {
-    const inquiry = this.awaited.get(id)!;
-    const mayBeAsked = (peer: Peer) => !inquiry.hasAsked(peer) && !inquiry.isCoveredFor(peer);
-    const unasked = holders.every(mayBeAsked) ? holders : holders.filter(mayBeAsked);
-    const asked = inquiry.next(unasked, 2 * this.node.consensus.slots.T);
-    if (asked.length > 0 && this.awaited.delete(id)) this.awaited.set(id, inquiry);
-    return asked;
+  /** Each is asked once. The earlier inquiry stays as it is, since other transactions may share it. */
+  private askNext(earlier: Inquiry | undefined, holders: Peer[]) {
+    const { slots } = this.node.consensus;
+    const unasked = holders.filter((it) => !earlier?.hasAsked(it) && !earlier?.isCoveredFor(it));
+    const next = earlier?.copy() ?? new Inquiry(slots);
+    const asked = next.next(unasked, 2 * slots.T);
+    return { asked, next: asked.length > 0 ? next : undefined };
+  }
+
+  private await(sighting: Sighting, inquiry: Inquiry): void {
+    sighting.inquiry = inquiry;
+    if (!this.awaited.get(inquiry)?.push(sighting)) this.awaited.set(inquiry, [sighting]);
   }
 
   askOthers(): void {
     const wanted = new Map<Peer, string[]>();
-    for (const [id, inquiry] of this.awaited) {
+    for (const [inquiry, sightings] of this.awaited) {
       if (!inquiry.isOverdue) break;
-      const asked = this.nextHolders(id, this.sightings.get(id)!.holders);
-      for (const peer of asked) if (!wanted.get(peer)?.push(id)) wanted.set(peer, [id]);
-      // All its holders have failed, so it was probably made up.
-      if (asked.length === 0) this.forget(id);
+      this.awaited.delete(inquiry);
+      for (const sighting of sightings.filter((it) => it.inquiry === inquiry)) {
+        const { id, holders } = sighting;
+        const { asked, next } = this.askNext(inquiry, holders);
+        for (const peer of asked) if (!wanted.get(peer)?.push(id)) wanted.set(peer, [id]);
+        // If all its holders have failed, it was probably made up.
+        if (next) this.await(sighting, next);
+        else this.forget(id);
+      }
     }
     for (const [peer, ids] of wanted) this.sendIds(peer, "wantTransactions", ids);
   }
@@ -132,8 +152,9 @@ export class TransactionGossip {
   }
 
   private forget(id: string): void {
+    const sighting = this.sightings.get(id);
+    if (sighting) sighting.inquiry = undefined;
     this.sightings.delete(id);
-    this.awaited.delete(id);
   }
 
   onUnit(unit: number): void {

@@ -120,6 +120,7 @@ const TYPICAL: Record<string, Buffer> = {
   Route: join(36, 3, 1),
   Roll: rollOf(rising(2)),
   Words: wordsOf(2),
+  Ping: join(39, filled(8, 255), 0),
 };
 
 const claimsOf = (count: number, hops: number) => join(32, many(count, join(challenge, hops)));
@@ -178,6 +179,7 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "Words' greatest count": [wordsOf(64), wordsOf(65)],
   "a word's slot": [wordsOf(1, 2 ** 48 - 1), wordsOf(1, 2 ** 48)],
   "a word's able": [wordsOf(1, 7, 0), wordsOf(1, 7, 2)],
+  "Ping's answer": [join(39, filled(8), 1), join(39, filled(8), 2)],
   "Route's asks": [join(36, 0, 1), join(36, 0, 2)],
   "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
   "Claims' least count": [claimsOf(1, 0), claimsOf(0, 0)],

@@ -225,15 +225,6 @@ export function fixedHex(length: number): Codec<Hex> {
   };
 }
 
-/** A `vec` of `fixedHex`, written in one step. */
-export function hexList(length: number, most: number): Codec<Hex[]> {
-  const digits = (items: Hex[]) => items.map((item) => item.slice(2)).join("");
-  return {
-    read: vec(fixedHex(length), most).read,
-    write: (items) => joined([compact.write(items.length), Buffer.from(digits(items), "hex")]),
-  };
-}
-
 export function bytes(most = Infinity): Codec<Buffer> {
   const length = ranged(compact, 0, most);
   return {
