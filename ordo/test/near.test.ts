@@ -71,7 +71,7 @@ test("a near peer gets short ids, and a far one the newest transactions whole", 
   const takers = [peerAt(5), peerAt(100)];
   for (const peer of takers) peers.connected.add(peer).forEach((it) => (it.wants.entries = true));
   const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, [member(0).key]);
-  const header = sealHeader({ ...genesis, number: 1, slot: 1, announcement: null }, member(0));
+  const header = sealHeader({ ...genesis, params: undefined, number: 1, slot: 1, announcement: null }, member(0));
   new Announces(node, peers as never, gossip, {} as never).announce(header, body);
   assert.deepEqual(
     takers.map(({ sent }) => sent[0].entries.map(Buffer.isBuffer)),
