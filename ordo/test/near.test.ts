@@ -6,6 +6,7 @@ import { PassThrough } from "node:stream";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { sealHeader, shortId, ZERO_HASH } from "../src/core/codec/block.js";
+import { bytes } from "../src/core/codec/scale.js";
 import { Slots } from "../src/core/consensus/slots.js";
 import { hashOf } from "../src/core/crypto.js";
 import { Announces } from "../src/network/announces.js";
@@ -66,12 +67,12 @@ test("a near peer is asked for what a far one was, unless it is a stranger", () 
 
 test("a near peer gets short ids, and a far one the newest transactions whole", async () => {
   const { node, peers, gossip } = start();
-  const body = [0, 1, 2].map((it) => Buffer.alloc(15_000, it));
+  const body = [0, 1, 2].map((it) => bytes().write(Buffer.alloc(15_000, it)));
   for (const index of [1, 2, 0]) await sleep(2, gossip.arrive(shortId(hashOf(body[index]))));
   const takers = [peerAt(5), peerAt(100)];
   for (const peer of takers) peers.connected.add(peer).forEach((it) => (it.wants.entries = true));
   const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, [member(0).key]);
-  const header = sealHeader({ ...genesis, params: undefined, number: 1, slot: 1, announcement: null }, member(0));
+  const header = sealHeader({ ...genesis, number: 1, slot: 1, announcement: null }, member(0));
   new Announces(node, peers as never, gossip, {} as never).announce(header, body);
   assert.deepEqual(
     takers.map(({ sent }) => sent[0].entries.map(Buffer.isBuffer)),
