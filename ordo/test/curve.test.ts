@@ -1,11 +1,11 @@
 /** The tables of members' keys change no verdict of E7's. `SIGNATURES=1000000` makes the comparison longer. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { fromHex, toHex } from "../src/core/codec/scale.js";
 import { KeyPair, SCHEMES } from "../src/core/crypto.js";
 import { Combs, MAX_BATCH, type Question } from "../src/core/curve/combs.js";
-import { checked } from "../src/core/curve/members.js";
+import { checked, signedPart } from "../src/core/curve/members.js";
 import { Random } from "./random.js";
 import { member } from "./testnet.js";
 import { signatures } from "#generators/signatures.js";
@@ -75,18 +75,33 @@ test("a signature whose R is the negative of the true one is refused", () => {
   assert.deepEqual(verdicts, [true, false]);
 });
 
-test("every vector keeps its verdict once its key has been learnt", () => {
+/** How many of so many honest signatures of that member libsodium has to check, on a clock that stands. */
+function slowChecksOf(context: TestContext, index: number, count: number): number {
+  const [pair, message] = [member(index), Buffer.of(1)];
+  const honest = Array(count).fill({ key: pair.key, signature: pair.sign(message) });
+  context.mock.method(performance, "now", () => 0);
+  const { mock } = context.mock.method(SCHEMES, "ed25519");
+  assert.equal(signedPart(honest, () => message).length, count);
+  return mock.callCount();
+}
+
+test("no key is learnt until there is much to check", (context) => {
+  const slow = slowChecksOf(context, 0, 5000);
+  assert.ok(slow > 3900 && slow < 4100, `libsodium checked ${slow}`);
+});
+
+test("every vector keeps its verdict once its key has been learnt", (context) => {
+  assert.ok(slowChecksOf(context, 1, 100) < 100);
   const items = vectors.flatMap((it) => Array(33).fill({ ...it, key: toHex(it.key) }));
   for (const [{ name, isValid }, verdict] of checked([...items, ...items], (it) => it.message)) {
     assert.equal(verdict, isValid, name);
   }
 });
 
-test("a key that signs often spares libsodium, and a forgery still shows", (context) => {
+test("a forgery shows among the signatures of a key that has been learnt", (context) => {
   const [pair, message] = [member(0), Buffer.of(1)];
   const honest = Array(64).fill({ key: pair.key, signature: pair.sign(message) });
   const verdicts = (items: typeof honest) => [...checked(items, () => message)].map((it) => it[1]);
-  verdicts(honest);
   const { mock } = context.mock.method(SCHEMES, "ed25519");
   const forged = { key: pair.key, signature: member(1).sign(message) };
   assert.equal(verdicts(honest.with(40, forged)).indexOf(false), 40);

@@ -12,15 +12,29 @@ const BATCH = 32;
 /** One key is learnt for so many valid signatures of unknown ones, so learning never takes most of the time. */
 const CHECKS_PER_LESSON = 32;
 
+/** With fewer checks in a period, the tables would not repay their memory. */
+const [BUSY_CHECKS, PERIOD_MILLIS] = [4000, 4000];
+
 type Signed = { readonly key: Key; readonly signature: Buffer };
 
 let combs: Combs | undefined;
 const learnt = new Map<Key, Pick<Question, "place" | "key">>();
 let slowChecks = 0;
+let load = { period: 0, checks: 0, wasBusy: false };
+
+function noteChecks(count: number): void {
+  const period = Math.floor(performance.now() / PERIOD_MILLIS);
+  if (period !== load.period) {
+    const wasBusy = period === load.period + 1 && load.checks >= BUSY_CHECKS;
+    load = { period, checks: 0, wasBusy };
+  }
+  load.checks += count;
+}
 
 function checkSlowly({ key, signature }: Signed, message: Buffer): boolean {
   if (!verify(key, message, signature)) return false;
-  if (learnt.has(key) || ++slowChecks % CHECKS_PER_LESSON !== 0) return true;
+  const isBusy = load.wasBusy || load.checks >= BUSY_CHECKS;
+  if (!isBusy || learnt.has(key) || ++slowChecks % CHECKS_PER_LESSON !== 0) return true;
   if (learnt.size === PLACES) learnt.clear();
   const known = { place: learnt.size, key: fromHex(key) };
   if ((combs ??= new Combs(PLACES)).learn(known.place, known.key)) learnt.set(key, known);
@@ -28,6 +42,7 @@ function checkSlowly({ key, signature }: Signed, message: Buffer): boolean {
 }
 
 function* judged<T extends Signed>(batch: T[], messageOf: (item: T) => Buffer) {
+  noteChecks(batch.length);
   const questions: Question[] = [];
   const places = batch.map((item) => {
     const known = learnt.get(item.key);
