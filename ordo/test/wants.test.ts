@@ -253,11 +253,12 @@ test("entries go to those who ask, and one whose check is wrong is fetched", asy
 });
 
 test("while finality lags, a late author sheds intake after 2U, and takes fewer only after 6U", () => {
-  function state(finalized: number, lateMillis: number): string {
+  function state(finalized: number, lateMillis: number, pace = 0): string {
     const tree = { head: { header: { number: 3 } }, finalized: { header: { number: finalized } } };
     const store = { params: FULL_PRESET, body: () => Array(2000) };
     const peers = new Set([{ status: { headNumber: 0 }, silentMillis: 0 }]);
-    const node = { tree, store, peers, consensus: { slots: new Slots(FULL_PRESET) } };
+    const consensus = { slots: new Slots(FULL_PRESET) };
+    const node = { tree, store, peers, consensus, blockLimit: { pace } };
     const executor = new Executor(node as unknown as Node);
     executor["lateMillis"] = lateMillis;
     return `${executor.isShedding} ${executor.mostTransactions()}`;
@@ -266,4 +267,5 @@ test("while finality lags, a late author sheds intake after 2U, and takes fewer 
     [state(1, 11_999), state(1, 12_000), state(1, 35_999), state(1, 36_000), state(2, 36_000)],
     ["false 2000", "true 2000", "true 2000", "true 1000", "false 2000"],
   );
+  assert.equal(state(1, 36_000, 1600), "true 1400");
 });

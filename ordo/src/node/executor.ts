@@ -6,6 +6,7 @@ import { ZERO_HASH, type Draw, type Header } from "../core/codec/block.js";
 import type { Duty } from "../core/consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
 import type { TreeBlock } from "../core/consensus/tree-block.js";
+import type { BlockLimit } from "./block-limit.js";
 import type { Blocks } from "./blocks.js";
 import { Builder } from "./builder.js";
 import type { Core } from "./core.js";
@@ -25,6 +26,7 @@ const [WARM_TRANSACTIONS, WARMING_TRANSACTIONS] = [4000, 400];
 
 type Host = Core & {
   blocks: Blocks;
+  blockLimit: BlockLimit;
   pairing?: {
     drafts: {
       mustBeEmpty(slot: number): boolean;
@@ -230,7 +232,7 @@ export class Executor {
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
-    const most = mayFill ? Math.ceil(this.mostTransactions()) : 0;
+    const most = mayFill ? Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most)) : 0;
     const order = { parent: parent.header, slot, author: signer.key, draw: this.draws.get(duty) };
     const builder = new Builder(chain.executing, order);
     await builder.fill(pool, most, this.fillingMillis);
@@ -261,10 +263,11 @@ export class Executor {
   }
 
   mostTransactions(): number {
-    const { tree, store } = this.node;
+    const { blockLimit, tree, store } = this.node;
     const { maxTransactions } = store.params;
     if (!this.hasBeenLateFor(SHRINKING_UNITS)) return maxTransactions;
-    return Math.max(store.body(tree.head.header.hash)!.length / 2, maxTransactions / 16);
+    const half = store.body(tree.head.header.hash)!.length / 2;
+    return Math.max(half, maxTransactions / 16, (7 / 8) * blockLimit.pace);
   }
 
   /** Stores the block that was built last, now that it is sealed. */

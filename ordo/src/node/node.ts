@@ -26,6 +26,7 @@ import type { SigningFolder } from "../signing/folder.js";
 import type { RoundsStore } from "../signing/rounds.js";
 import { SHARES } from "../steps.js";
 import { Arrears } from "./arrears.js";
+import { BlockLimit } from "./block-limit.js";
 import { Blocks } from "./blocks.js";
 import type { Config } from "./config.js";
 import { Core } from "./core.js";
@@ -72,6 +73,7 @@ export class Node extends Core {
   readonly accepted: Accepted;
   readonly door?: Door;
   readonly blocks: Blocks = new Blocks(this);
+  readonly blockLimit: BlockLimit = new BlockLimit(this);
   readonly executor: Executor = new Executor(this);
   readonly failures: Failures = new Failures(this);
   private readonly reports: Reports = new Reports(this);
