@@ -9,7 +9,10 @@ import type { Slots } from "../core/consensus/slots.js";
 import { attentiveMillis } from "../steps.js";
 import type { Peer } from "./peer.js";
 
-export type Claimant = Pick<Peer, "credit" | "isMember" | "isVetted" | "closedBy" | "noteMiss" | "roundTripMillis">;
+export type Claimant = Pick<
+  Peer,
+  "credit" | "isMember" | "isVetted" | "closedBy" | "noteMiss" | "roundTripMillis"
+>;
 
 export interface Need {
   key: string;
@@ -151,7 +154,8 @@ export class Inquiry {
     for (const turn of turns) {
       // Anyone can have itself dialled, so all who are no members hold a member back for one wait.
       const hasWaited = turn.peer.isMember && now >= turn.againMillis + waitMillis;
-      const isOverriding = (hasWaited && !this.open?.peer.isMember) || this.mayOvertake(turn.peer, now);
+      const isOverriding =
+        (hasWaited && !this.open?.peer.isMember) || this.mayOvertake(turn.peer, now);
       const isHeldBack = this.open && turn.peer.credit <= this.open.peer.credit && !isOverriding;
       if (isHeldBack || turn.againMillis > now || !isConnected(turn)) continue;
       const score = -10 * turn.lap + turn.peer.credit + Math.random();

@@ -21,7 +21,8 @@ export class Pings {
     peers: Pick<Peers, "on">,
   ) {
     peers.on("ping", (peer, ping) => this.take(peer, ping));
-    for (const event of ["joined", "turn"] as const) peers.on(event, (peer) => this.sendIfDue(peer));
+    for (const event of ["joined", "turn"] as const)
+      peers.on(event, (peer) => this.sendIfDue(peer));
   }
 
   private sendIfDue(peer: Peer): void {

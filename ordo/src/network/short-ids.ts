@@ -3,7 +3,15 @@
  * text again would cost more than all else that is done for a copy. So the last ones are kept.
  */
 
-import { compact, fromHex, toHex, vec, type Codec, type Hex, type Reader } from "../core/codec/scale.js";
+import {
+  compact,
+  fromHex,
+  toHex,
+  vec,
+  type Codec,
+  type Hex,
+  type Reader,
+} from "../core/codec/scale.js";
 
 const [ID_BYTES, PLACES] = [8, 2 ** 13];
 
