@@ -11,7 +11,8 @@ import type { Body, Challenge, Hash, Header, UnsealedHeader } from "../src/core/
 import { decode, encode, toHex } from "../src/core/codec/scale.js";
 import { stageOf, voteMessage, type Ballot } from "../src/core/codec/votes.js";
 import { hashOf } from "../src/core/crypto.js";
-import { identityOf, newIdentityKey, remoteIdentity } from "../src/network/identity.js";
+import { remoteIdentity } from "../src/network/handshake.js";
+import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import { inFrames, Link } from "../src/network/link.js";
 import { SignerMessage, type Answer } from "../src/pairing/messages.js";
 import { ClaimSecret } from "../src/core/signing/claim.js";

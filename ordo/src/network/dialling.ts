@@ -1,38 +1,31 @@
 /** Calling an address, and telling the operator why that failed (N5). */
 
 import { lookup } from "node:dns";
-import { createConnection, type LookupFunction, type Socket } from "node:net";
+import { isIP } from "node:net";
+import { promisify } from "node:util";
 import { report } from "../report.js";
 import { isPrivate, parseAddress, type Contact } from "./addresses.js";
+import type { Connection } from "./wire/connection.js";
+import type { Endpoint } from "./wire/post.js";
+import type { Wire } from "./wire/wire.js";
 
 /** For one address, until it has been a peer again. */
 const MAX_REASONS = 8;
 
 /** Each dial of a name takes its next address, since the first may be down. */
-function inRotation(contact: Contact): LookupFunction {
-  return (name, _, done) => {
-    lookup(name, { all: true }, (error, all) => {
-      if (error) return done(error, "");
-      const usable = all
-        .filter(({ address }) => contact.mayBePrivate || !isPrivate(address))
-        .sort((a, b) => a.family - b.family || a.address.localeCompare(b.address));
-      if (usable.length === 0) return done(new Error("it has only private addresses"), "");
-      const { address, family } = usable[contact.dials++ % usable.length];
-      done(null, address, family);
-    });
-  };
+async function endpointOf(contact: Contact): Promise<Endpoint> {
+  const { host, port } = parseAddress(contact.address)!;
+  if (isIP(host)) return { host, port };
+  const usable = (await promisify(lookup)(host, { all: true }))
+    .filter(({ address }) => contact.mayBePrivate || !isPrivate(address))
+    .sort((a, b) => a.family - b.family || a.address.localeCompare(b.address));
+  if (usable.length === 0) throw new Error("it has only private addresses");
+  return { host: usable[contact.dials++ % usable.length].address, port };
 }
 
-export function call(contact: Contact, ownHost: string): Socket {
-  const source = ownHost === "0.0.0.0" || ownHost === "::" ? {} : { localAddress: ownHost };
-  const choice = { autoSelectFamily: false, lookup: inRotation(contact) };
-  const socket = createConnection({
-    ...parseAddress(contact.address)!,
-    ...source,
-    ...choice,
-    noDelay: true,
-  });
-  return socket.on("error", ({ message }) => noteFailure(contact, message));
+export function call(wire: Wire, contact: Contact, ownHost: string): Connection {
+  const isAny = ownHost === "0.0.0.0" || ownHost === "::";
+  return wire.dial(endpointOf(contact), isAny ? undefined : ownHost);
 }
 
 /** Only for the addresses that the node depends on, since anyone can tell it of others. */

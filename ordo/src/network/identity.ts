@@ -6,9 +6,6 @@ import { existsSync, readdirSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { hostname } from "node:os";
 import { dirname, join } from "node:path";
-import type { TLSSocket } from "node:tls";
-import type { Key } from "../core/codec/block.js";
-import { toHex } from "../core/codec/scale.js";
 import { hashOf } from "../core/crypto.js";
 import {
   createUnlessPresent,
@@ -18,6 +15,7 @@ import {
   replaceFile,
 } from "../disk.js";
 import { report } from "../report.js";
+import { rawKey } from "./handshake.js";
 
 export type Identity = ReturnType<typeof identityOf>;
 
@@ -82,16 +80,6 @@ export function identityOf(pem: string) {
   const tls = { key: pem, cert, minVersion: "TLSv1.3" as const, rejectUnauthorized: false };
   const key = rawKey(createPublicKey(secret));
   return { key, secret: secret.export({ type: "pkcs8", format: "der" }), tls };
-}
-
-/** Call it once for a socket: Node 20 gives a client the certificate only the first time. */
-export function remoteIdentity(socket: TLSSocket): Key | undefined {
-  const key = socket.getPeerX509Certificate()?.publicKey;
-  return key?.asymmetricKeyType === "ed25519" ? rawKey(key) : undefined;
-}
-
-function rawKey(key: KeyObject): Key {
-  return toHex(key.export({ type: "spki", format: "der" }).subarray(-32));
 }
 
 /** One DER element, of fewer than 256 bytes. */

@@ -1,6 +1,6 @@
 /** Messages over a socket, in frames and two lanes (N2). */
 
-import type { Duplex } from "node:stream";
+import type { EventEmitter } from "node:events";
 import { byteLength, encode, ensure, DecodeError, EMPTY } from "../core/codec/scale.js";
 import { attentiveMillis, SHARES, type Share } from "../steps.js";
 import { laneOf, MAX_MESSAGE_BYTES, Message } from "./messages.js";
@@ -38,6 +38,21 @@ export function inFrames(bytes: Buffer, lane: number): Frames {
   return { lane, frames };
 }
 
+/** As much of a socket as a link uses. */
+export interface Stream extends EventEmitter {
+  readonly writableLength: number;
+  readonly writableCorked: number;
+  readonly writableNeedDrain: boolean;
+  write(bytes: Buffer): unknown;
+  cork(): void;
+  uncork(): void;
+  read(): unknown;
+  isPaused(): boolean;
+  pause(): unknown;
+  resume(): unknown;
+  destroy(): unknown;
+}
+
 export class Link {
   /** Why the link closed, once it has. */
   closedBy?: string;
@@ -45,8 +60,6 @@ export class Link {
   isVetted = false;
   /** Whom its work and its place count against (N4): a member's key, or else its address. */
   origin = "";
-  /** Vetted peers and a few others are written to at once (N7), and the rest in that share. */
-  isPrompt = false;
   private unread: Buffer = EMPTY;
   /** For each lane, the message so far, in a buffer that doubles. */
   private readonly partial = [0, 1].map(() => ({ bytes: EMPTY as Buffer, length: 0 }));
@@ -59,7 +72,7 @@ export class Link {
 
   /** `receive` may throw a DecodeError, which closes the link (N4). */
   constructor(
-    private readonly socket: Duplex,
+    private readonly socket: Stream,
     private readonly receive: (message: Buffer) => void,
     private readonly laneOfTag = laneOf,
   ) {
@@ -123,12 +136,11 @@ export class Link {
     this.slowBytes += byteLength(frames);
   }
 
-  /** What is sent before the next `await`, or the link's turn, shares a system call. */
+  /** What is sent before the next `await` shares a system call. */
   private cork(): void {
     if (this.socket.writableCorked) return;
     this.socket.cork();
-    const uncork = () => this.socket.uncork();
-    queueMicrotask(this.isPrompt ? uncork : () => SHARES.strangers.run(uncork, this.origin));
+    queueMicrotask(() => this.socket.uncork());
   }
 
   private feedSlowLane(): void {

@@ -1,14 +1,12 @@
 /** One connection, what is known of the node at its other end, and the requests put to it. */
 
-import type { Socket } from "node:net";
-import type { TLSSocket } from "node:tls";
 import type { Hash, Header, Key } from "../core/codec/block.js";
 import { byteLength } from "../core/codec/scale.js";
 import type { Justification } from "../core/codec/votes.js";
 import { attentiveMillis } from "../steps.js";
 import { isPrivate, originOf } from "./addresses.js";
 import type { Feature } from "./features.js";
-import { Link } from "./link.js";
+import { Link, type Stream } from "./link.js";
 import {
   answerId,
   answerType,
@@ -20,6 +18,7 @@ import {
 } from "./messages.js";
 import { Pace } from "./pace.js";
 import { PeerClock } from "./peer-clock.js";
+import type { Ends } from "./wire/post.js";
 
 export const MAX_OUTSTANDING = 16;
 /** Others are asked long before this, but a late answer is still taken (N6). */
@@ -115,13 +114,11 @@ export class Peer extends Link {
   private nextId = 0;
 
   constructor(
-    socket: TLSSocket,
+    socket: Stream & Ends,
     readonly identity: Key,
     /** Set if this node dialled. */
     readonly dialled: string | undefined,
     receive: (peer: Peer, message: Message) => void,
-    /** What carries it, and knows the addresses. */
-    plain: Socket = socket,
   ) {
     super(socket, (bytes) => {
       const id = answerId(bytes);
@@ -129,9 +126,9 @@ export class Peer extends Link {
       if (id === undefined) receive(this, decodeMessage(bytes));
       else this.outstanding.get(id)?.(decodeAnswer(bytes));
     });
-    const { remoteAddress: host = "", remotePort: port } = plain;
+    const { remoteAddress: host = "", remotePort: port } = socket;
     this.origin = originOf(host);
-    const isHere = host === plain.localAddress || this.origin === "127.0.0.1";
+    const isHere = host === socket.localAddress || this.origin === "127.0.0.1";
     this.remote = { host, port, isPrivate: isPrivate(host), isHere };
     this.isVetted = !!dialled;
     this.peersDue = dialled ? 1 : 0;

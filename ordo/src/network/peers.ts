@@ -1,8 +1,7 @@
 /** Making connections (N1, N3), and choosing which to keep (N5). */
 
-import { EventEmitter, once } from "node:events";
-import { createServer as createTcpServer, isIP, type Socket } from "node:net";
-import { connect, createSecureContext, TLSSocket } from "node:tls";
+import { EventEmitter } from "node:events";
+import { isIP } from "node:net";
 import { largestCrowd, overBudget } from "../budget.js";
 import type { Header, Key } from "../core/codec/block.js";
 import { ensure } from "../core/codec/scale.js";
@@ -10,10 +9,9 @@ import { peerMessage } from "../core/codec/votes.js";
 import { comparePositions } from "../core/consensus/set.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
 import { verify } from "../core/crypto.js";
-import { inTurns } from "../intake.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
-import { attentiveMillis, SHARES } from "../steps.js";
+import { attentiveMillis } from "../steps.js";
 import {
   AddressBook,
   formatAddress,
@@ -25,23 +23,20 @@ import {
 import { fairSample, sample, type Contact } from "./addresses.js";
 import { call, noteFailure } from "./dialling.js";
 import { featuresIn, withFeatures } from "./features.js";
-import { remoteIdentity, type Identity } from "./identity.js";
+import { HANDSHAKE_MILLIS } from "./handshake.js";
+import type { Identity } from "./identity.js";
 import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from "./messages.js";
 import { Ledger, Peer } from "./peer.js";
 import { RememberedPeers } from "./remembered.js";
+import type { Connection } from "./wire/connection.js";
+import { Wire } from "./wire/wire.js";
 
-const HANDSHAKE_MILLIS = 5000;
-/** The cheapest. Others can cost a hundred times as much, and a peer could choose them (N1). */
-const KEY_EXCHANGE = "X25519";
-/** N1: of key updates and tickets, and one more for each second. */
-const MAX_IDLE_RECORDS = 64;
 /** Anyone can have itself dropped, so only this many strangers are logged in a minute. */
 const MAX_DROPS_LOGGED = 100;
-/** As N7 asks. The oldest count, so that coming back anew gains nothing. */
+/** They are written to at once, like vetted peers, as N7 asks. The oldest count, so that coming back anew gains nothing. */
 const PROMPT_STRANGERS = 4;
 /** For the vetted peers, and as much again for strangers. */
 const BUDGET_BYTES = 2 ** 28;
-const MAX_CALLERS = 256;
 const PLACES_PER_ORIGIN = 4;
 const PLACES_PER_SUBNET = 8;
 /** After an offence. This machine's addresses are never barred, since many nodes may share them. */
@@ -67,11 +62,6 @@ const isLikely = (it: Contact) => it.isBoot || (it.isReached && isHinted(it));
 /** N5: where a node that is ignored looks for a member, one U after another. */
 const DRAWS_WHEN_IGNORED = [isLikely, isHinted, isLikely, isAny];
 
-/** A subnet's unanswered callers wait apart, or in a crowd all would begin before any could finish. */
-function queueOf({ remoteAddress = "", bytesWritten }: Socket): string {
-  return `${GROUPINGS[1](originOf(remoteAddress))}/${bytesWritten > 0}`;
-}
-
 /** Each message from a connected peer, and the times that the parts of the protocol act at. */
 type Events = { [T in Exclude<MessageType, "status">]: [Peer, Message<T>] } & {
   /** With the Status before it, unless the peer has just joined. */
@@ -89,14 +79,11 @@ export class Peers extends EventEmitter<Events> {
   /** Those that finished the handshake, and were given room. */
   readonly connected = new Set<Peer>();
   private readonly all = new Set<Peer>();
-  /** Incoming connections that have no place yet, by host and port, oldest first. */
-  private readonly callers = new Map<string, { origin: string; socket: Socket }>();
+  private readonly connections = new WeakMap<Peer, Connection>();
   private readonly ledgers = new Map<string, Ledger>();
   private readonly barred = new Set<string>();
   private readonly book = new AddressBook();
-  private readonly server;
-  private readonly dialling;
-  private readonly answering;
+  private readonly wire: Wire;
   private readonly proofs = new Map<Key, Buffer>();
   private readonly madeRoomInUnit = { caller: -1, dial: -1 };
   /** N5: the chain shows that its peers pass on nothing of its own. The network keeps this. */
@@ -115,27 +102,7 @@ export class Peers extends EventEmitter<Events> {
     node.peers = this.connected;
     // Each part of the protocol listens once, and Node takes more than ten for a leak.
     this.setMaxListeners(0);
-    this.server = createTcpServer({ pauseOnConnect: true, noDelay: true }, (socket) => {
-      const { remoteAddress: host = "", remotePort: port } = socket;
-      const origin = originOf(host);
-      // A pinned peer may share that address, and only its handshake would show it.
-      if (this.barred.has(origin) && config.pinned.length === 0) return void socket.destroy();
-      this.callers.set(`${host}/${port}`, { origin, socket });
-      socket.on("error", () => socket.destroy());
-      socket.on("close", () => this.callers.delete(`${host}/${port}`));
-      if (this.callers.size > MAX_CALLERS) {
-        const open = [...this.callers.values()].filter(({ socket }) => !socket.destroyed);
-        if (open.length > MAX_CALLERS) {
-          const crowd = GROUPINGS.reduceRight((rest, groupOf) => largestCrowd(rest, groupOf), open);
-          crowd[0].socket.destroy();
-        }
-      }
-      SHARES.strangers.run(() => socket.destroyed || this.secure(socket), queueOf(socket));
-    });
-    const tls = { ...identity.tls, ecdhCurve: KEY_EXCHANGE };
-    this.dialling = createSecureContext(tls);
-    // Without a name for its sessions, it would refuse a caller that resumes one.
-    this.answering = createSecureContext({ ...tls, sessionIdContext: CLIENT.name });
+    this.wire = new Wire(identity, (caller) => this.open(caller));
     this.proveKeys();
     node.on("keys", () => this.proveKeys());
     for (const address of config.bootNodes) {
@@ -170,12 +137,11 @@ export class Peers extends EventEmitter<Events> {
   }
 
   async listen(): Promise<void> {
-    await once(this.server.listen(this.node.config.listen), "listening");
-    this.server.on("error", (error) => report(`cannot accept a peer: ${error.message}`));
+    await this.wire.listen(this.node.config.listen);
   }
 
   stop(): void {
-    this.server.close();
+    this.wire.stop();
     for (const peer of this.all) peer.close("stopping");
   }
 
@@ -238,7 +204,9 @@ export class Peers extends EventEmitter<Events> {
   private classify(): void {
     let strangers = 0;
     for (const peer of this.connected) {
-      peer.isPrompt = peer.isVetted || strangers++ < PROMPT_STRANGERS;
+      const { isVetted, origin } = peer;
+      const isPrompt = isVetted || strangers++ < PROMPT_STRANGERS;
+      this.connections.get(peer)!.stand({ origin, isVetted, isPrompt });
       this.giveLedger(peer);
     }
   }
@@ -383,55 +351,24 @@ export class Peers extends EventEmitter<Events> {
     contact.isDialling = true;
     contact.seeksOther = seeksOther;
     contact.mayLeadElsewhere = false;
-    const socket = call(contact, this.node.config.listen.host);
+    const socket = call(this.wire, contact, this.node.config.listen.host);
     const startMillis = (contact.dialledMillis = performance.now());
     socket.on("close", () => {
       contact.isDialling = false;
       contact.backOff(performance.now() - startMillis > 3 * HANDSHAKE_MILLIS);
     });
-    this.secure(socket, contact);
-  }
-
-  /** N4: TLS reads only in the sender's turns, so handshakes and records are paid for too. */
-  private secure(plain: Socket, dialled?: Contact): void {
-    let peer: Peer | undefined;
-    const intake = inTurns(plain, (turn) => {
-      const isVetted = peer?.isVetted ?? !!dialled;
-      if (isVetted) SHARES.vetted.run(turn, peer?.origin ?? queueOf(plain));
-      else SHARES.strangers.run(turn, queueOf(plain));
-    });
-    const options = { requestCert: true, rejectUnauthorized: false };
-    const socket = dialled
-      ? connect({ ...options, secureContext: this.dialling, socket: intake })
-      : new TLSSocket(intake, { ...options, secureContext: this.answering, isServer: true });
-    let dueMillis = attentiveMillis() + HANDSHAKE_MILLIS;
-    const timer = setInterval(() => {
-      if (attentiveMillis() < dueMillis) return;
-      // A caller whose bytes wait for their turn is not the one that is slow.
-      if (!dialled && plain.readableLength > 0) dueMillis = attentiveMillis() + HANDSHAKE_MILLIS;
-      else plain.destroy(new Error("no handshake came in time"));
-    }, HANDSHAKE_MILLIS / 20);
-    plain.on("close", () => clearInterval(timer));
-    // A socket that no TLS server has made tells of a bad record only by the last of these.
-    for (const event of ["end", "error", "_tlsError"]) {
-      socket.on(event, (error?: NodeJS.ErrnoException) => {
-        if (dialled && !peer && !plain.errored)
-          noteFailure(dialled, `the TLS handshake failed: ${error?.code ?? "closed"}`);
-        plain.destroy();
-      });
-    }
-    socket.once(dialled ? "secureConnect" : "secure", () => {
-      clearInterval(timer);
-      peer = this.open(socket, plain, dialled);
+    const noteError = ({ message }: Error) => noteFailure(contact, message);
+    socket.on("error", noteError).once("secure", () => {
+      if (this.open(socket, contact)) socket.off("error", noteError);
     });
   }
 
-  private open(socket: TLSSocket, plain: Socket, dialled?: Contact): Peer | undefined {
+  private open(socket: Connection, dialled?: Contact): Peer | undefined {
     const { config, store } = this.node;
-    const identity = remoteIdentity(socket);
+    const { identity } = socket;
     const isPinned = config.pinned.some((it) => it.identity === identity);
     if (dialled?.pinned ? dialled.pinned !== identity : config.pinnedOnly && !isPinned) {
-      return void plain.destroy(
+      return void socket.destroy(
         new Error(`its identity is ${identity}, which is not the pinned one`),
       );
     }
@@ -444,13 +381,13 @@ export class Peers extends EventEmitter<Events> {
     // It would replace a connection that may be in the middle of a large block (N1).
     const isInVain =
       dialled?.seeksOther && [...this.connected].some((it) => it.identity === identity);
-    if (!identity || identity === this.identity.key || isInVain || !this.server.listening) {
+    if (!identity || identity === this.identity.key || isInVain || !this.wire.isListening) {
       return void socket.destroy();
     }
-    const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this), plain);
+    const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this));
     peer.isPinned = isPinned;
     this.all.add(peer);
-    this.limitIdleRecords(socket, peer);
+    this.connections.set(peer, socket);
     socket.on("close", () => {
       this.all.delete(peer);
       if (peer.hasKeptUs) dialled?.failures.clear();
@@ -466,10 +403,12 @@ export class Peers extends EventEmitter<Events> {
       const isOnThisMachine = peer.remote.isHere || isLoopback(peer.remote.host);
       if (isOnThisMachine || !/^it (broke|sent)/.test(peer.closedBy ?? "")) return;
       this.barred.add(peer.origin);
+      // A pinned peer may share that address, and only its handshake would show it.
+      if (config.pinned.length === 0) this.wire.bar(peer.origin, BARRED_MILLIS);
       setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
     });
     const listening = config.discovery
-      ? formatAddress(plain.localAddress!, config.listen.port)
+      ? formatAddress(socket.localAddress!, config.listen.port)
       : "";
     const address = config.advertise || listening;
     peer.send({
@@ -482,17 +421,6 @@ export class Peers extends EventEmitter<Events> {
     });
     peer.send(this.status());
     return peer;
-  }
-
-  /** Each may ask for an answer, which is held outside every budget. A key update shows only as a new secret. */
-  private limitIdleRecords(socket: TLSSocket, peer: Peer): void {
-    let count = 0;
-    const note = () => {
-      const seconds = (attentiveMillis() - peer.openedMillis) / 1000;
-      if (peer.closedBy || ++count <= MAX_IDLE_RECORDS + seconds) return;
-      peer.close("it sent too many TLS records with no data");
-    };
-    socket.on("keylog", note).on("session", note);
   }
 
   private reportDrop({ name, closedBy, isVetted }: Peer): void {
@@ -563,7 +491,6 @@ export class Peers extends EventEmitter<Events> {
       if (other !== twin && other.identity === peer.identity) other.close("duplicate");
     }
     if (!twin && !this.findRoom(peer)) return this.turnAway(peer);
-    this.callers.delete(`${peer.remote.host}/${peer.remote.port}`);
     this.connected.add(peer);
     this.classify();
     if (peer.dialled && this.node.config.discovery) peer.askForPeers();

@@ -4,7 +4,8 @@ import { connect } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
 import type { Key } from "../core/codec/block.js";
 import { decode, encode, ensure } from "../core/codec/scale.js";
-import { remoteIdentity, type Identity } from "../network/identity.js";
+import { HANDSHAKE_MILLIS, remoteIdentity } from "../network/handshake.js";
+import type { Identity } from "../network/identity.js";
 import { inFrames, Link } from "../network/link.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
@@ -14,13 +15,10 @@ import { SignerMessage } from "./messages.js";
 /** No peer is offered this, so a node that gossip sends to its own signer is turned away there. */
 const PROTOCOL = "tessera-signer";
 const SILENT_UNITS = 3;
-const HANDSHAKE_MILLIS = 5000;
 const SPARE_BYTES = 2 ** 21;
 
 /** It never waits behind peers, or a busy network would make this node absent (G10). */
 class SignerLink extends Link {
-  override isPrompt = true;
-
   override get share(): Share {
     return SHARES.signer;
   }

@@ -58,7 +58,7 @@ export class Crowd {
       );
       const player = { peer, status };
       heard.push = (message) => (this.take(player, message), 0);
-      peer.isPrompt = peer.isVetted = true;
+      peer.isVetted = true;
       const members = place < VOTE_TAKERS ? EVERYONE : EMPTY;
       const wants = { entries: place < VOTE_TAKERS, offers: place < OFFER_TAKERS, members };
       peer.send({ type: "wants", ...wants, leastPriority: 0n });

@@ -1,0 +1,92 @@
+/** The thread that has the peers' sockets. It knows of no message, and does what the node orders. */
+
+import { createConnection, createServer, type Socket } from "node:net";
+import { createSecureContext, type SecureContextOptions } from "node:tls";
+import { parentPort, workerData } from "node:worker_threads";
+import { largestCrowd } from "../../budget.js";
+import { SHARES } from "../../steps.js";
+import { GROUPINGS, originOf } from "../addresses.js";
+import { Post, type Endpoint, type News, type Order } from "./post.js";
+import { queueOf, Tunnel } from "./tunnel.js";
+
+/** The cheapest. Others can cost a hundred times as much, and a peer could choose them (N1). */
+const KEY_EXCHANGE = "X25519";
+const MAX_CALLERS = 256;
+
+const tls = { ...(workerData as SecureContextOptions), ecdhCurve: KEY_EXCHANGE };
+const dialling = createSecureContext(tls);
+// Without a name for its sessions, it would refuse a caller that resumes one.
+const answering = createSecureContext({ ...tls, sessionIdContext: "ordo" });
+
+const tunnels = new Map<number, Tunnel>();
+/** Incoming connections that have no place yet, oldest first. */
+const callers = new Map<number, { origin: string; socket: Socket }>();
+const barred = new Set<string>();
+let lastCaller = 0;
+
+const GAP = Number(process.env.WIRE_GAP ?? 0);
+let sentMillis = 0;
+function later(send: () => void): void {
+  const wait = sentMillis + GAP - performance.now();
+  const go = () => ((sentMillis = performance.now()), send());
+  if (wait > 0) setTimeout(go, wait);
+  else setImmediate(go);
+}
+
+const post = new Post<News, Order>(parentPort!, later, obey, (id, data) =>
+  tunnels.get(id)?.write(data),
+);
+const server = createServer({ pauseOnConnect: true, noDelay: true }, answer);
+
+function add(id: number, socket: Socket): Tunnel {
+  const tunnel = new Tunnel(id, socket, post);
+  tunnels.set(id, tunnel);
+  socket.on("close", () => [tunnels, callers].forEach((table) => table.delete(id)));
+  return tunnel;
+}
+
+function answer(socket: Socket): void {
+  const origin = originOf(socket.remoteAddress ?? "");
+  if (barred.has(origin)) return void socket.destroy();
+  const tunnel = add(--lastCaller, socket);
+  callers.set(lastCaller, { origin, socket });
+  if (callers.size > MAX_CALLERS) {
+    const open = [...callers.values()].filter(({ socket }) => !socket.destroyed);
+    if (open.length > MAX_CALLERS) {
+      const crowd = GROUPINGS.reduceRight((rest, groupOf) => largestCrowd(rest, groupOf), open);
+      crowd[0].socket.destroy();
+    }
+  }
+  SHARES.strangers.run(() => socket.destroyed || tunnel.secure(answering), queueOf(socket));
+}
+
+function listen(endpoint: Endpoint): void {
+  server.on("error", ({ message }) => {
+    if (server.listening) post.note({ type: "warning", text: `cannot accept a peer: ${message}` });
+    else post.note({ type: "listening", failure: message });
+  });
+  server.listen(endpoint, () => post.note({ type: "listening" }));
+}
+
+function obey(order: Order): unknown {
+  switch (order.type) {
+    case "listen":
+      return listen(order.endpoint);
+    case "stop":
+      return server.close();
+    case "bar":
+      barred.add(order.origin);
+      return setTimeout(() => barred.delete(order.origin), order.millis);
+    case "dial":
+      const { endpoint, localAddress } = order;
+      const socket = createConnection({ ...endpoint, localAddress, noDelay: true });
+      return add(order.id, socket).secure(dialling);
+    case "stand":
+      callers.delete(order.id);
+      return tunnels.has(order.id) && (tunnels.get(order.id)!.standing = order.standing);
+    case "taken":
+      return tunnels.get(order.id)?.noteTaken(order.bytes);
+    case "close":
+      return tunnels.get(order.id)?.close();
+  }
+}
