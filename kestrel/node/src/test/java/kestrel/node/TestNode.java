@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -197,6 +198,10 @@ final class TestNode {
 
   Overview overview() {
     return life().wiring().collector().take();
+  }
+
+  AcceptedTransactions accepted() {
+    return life().wiring().accepted();
   }
 
   TransactionPool pool() {

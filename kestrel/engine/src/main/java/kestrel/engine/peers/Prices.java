@@ -38,6 +38,7 @@ import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
 import kestrel.protocol.wire.WitnessAnswer;
+import kestrel.protocol.wire.Words;
 
 /**
  * What peers are charged (N4). The prices are round estimates and not readings of a clock, so the
@@ -104,6 +105,7 @@ public final class Prices {
       case Announce announce -> announce.entries() == null ? 0 : announce.entries().size();
       case Votes votes -> votes.signatures().size();
       case Heartbeats batch -> batch.heartbeats().size();
+      case Words batch -> 10L * batch.words().size();
       case Roll roll -> 100L + roll.values().size();
       case Claims claims -> 100L * claims.asks().size();
       case Folded folded -> 10L * folded.challenges().size();

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import kestrel.accepted.AcceptedTransactions;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.execution.TransactionName;
@@ -17,14 +18,13 @@ import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.NonceMarks;
 import kestrel.txpool.SubmitResult;
-import kestrel.txpool.TransactionPool;
 
 /** Holds a client's next nonce until the peers that may keep it have been asked (R5.8). */
 final class AskedNonces {
   private static final int MAX_WAITS = 8192;
   private static final int MAX_ROUNDS = 16;
 
-  private final TransactionPool pool;
+  private final AcceptedTransactions accepted;
   private final Consumer<Event> events;
   private final Shares room = new Shares(MAX_WAITS);
 
@@ -33,8 +33,8 @@ final class AskedNonces {
 
   private volatile NonceMarks inDoubt = NonceMarks.ALL;
 
-  AskedNonces(TransactionPool pool, Consumer<Event> events) {
-    this.pool = pool;
+  AskedNonces(AcceptedTransactions accepted, Consumer<Event> events) {
+    this.accepted = accepted;
     this.events = events;
   }
 
@@ -57,7 +57,7 @@ final class AskedNonces {
     boolean hadRoom = true;
     for (Effect.NonceAsked.Given given : asked.given()) {
       for (Transaction each : given.transactions().stream().limit(KeptOf.LONGEST_RUN).toList()) {
-        SubmitResult result = pool.acceptCopy(each, given.address(), asked.name());
+        SubmitResult result = accepted.acceptCopy(each, given.address(), asked.name());
         if (!result.isTaken()) {
           hadRoom &= !(result instanceof SubmitResult.Full && has(each, asked.question()));
           break;

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
@@ -21,7 +22,6 @@ import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.rpc.Copies;
 import kestrel.txpool.PoolLimits;
-import kestrel.txpool.SavedTransaction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +62,7 @@ public final class CopyService implements Copies {
       Threads threads,
       Consumer<Event> events) {
     this.needs = needs;
-    this.nonces = new AskedNonces(transactions.pool(), events);
+    this.nonces = new AskedNonces(transactions.accepted(), events);
     this.list = list;
     this.probesToConfirm = heirOf.stream().map(GetKept::probe).toList();
     this.transactions = transactions;
@@ -177,14 +177,15 @@ public final class CopyService implements Copies {
       return;
     }
     List<Transaction> kept =
-        transactions.pool().keptFor(make.request().name()).stream()
+        transactions.accepted().keptFor(make.request().name()).stream()
             .map(SavedTransaction::transaction)
             .toList();
     events.accept(new Event.PageMade(make.peer(), KeptPage.of(kept, make.request())));
   }
 
   private void find(Effect.FindKeptOf find) {
-    events.accept(new Event.KeptOfFound(find.peer(), transactions.pool().keptOf(find.request())));
+    events.accept(
+        new Event.KeptOfFound(find.peer(), transactions.accepted().keptOf(find.request())));
   }
 
   private void finished(ListedKeeper keeper) {

@@ -51,6 +51,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
@@ -384,6 +385,11 @@ public final class RemoteKeys implements KeyHolder {
                 key,
                 beat.message(parts.genesis().hash()),
                 signature -> arrivals.heartbeats().add(new Heartbeat(beat, key, signature)));
+        case SigningRequest.SignWord(Key key, long slot, boolean isAble) ->
+            ask(
+                key,
+                Word.message(parts.genesis().hash(), slot, isAble),
+                signature -> arrivals.words().add(new Word(slot, isAble, key, signature)));
         default -> {}
       }
     }

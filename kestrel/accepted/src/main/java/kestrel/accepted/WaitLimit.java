@@ -1,0 +1,221 @@
+package kestrel.accepted;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Header;
+import kestrel.protocol.wire.BoundedMap;
+import kestrel.txpool.SubmitResult;
+import kestrel.txpool.Tips;
+
+/**
+ * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.
+ *
+ * <p>A queue divided by its pace is a wait. A client's payment is in two queues, the network's and
+ * its address's, and is refused only if both would keep it too long.
+ *
+ * <p>A long wait is tolerated, since a lost slot or a batch leaves one that soon drains. But an
+ * address that has run into that bound offers more than the network carries, and is then held to a
+ * wait that just keeps blocks full.
+ */
+public final class WaitLimit {
+  /** Any network carries so many in a moment, so a slow one cannot starve itself of work. */
+  static final int LEAST_BACKLOG = 2_048;
+
+  /**
+   * What is taken with no pace to go by. It lets 4,000 a second begin at once, and more would make
+   * the first payments of an overload late.
+   */
+  static final int BURST = 6_144;
+
+  /** What the addresses that have little waiting may add to any backlog. */
+  private static final int FOR_LIGHT_USERS = 8_192;
+
+  private static final int PACE_UNITS = 4;
+  private static final int MEMORY_UNITS = 8;
+  private static final int TOLERATED_UNITS = 3;
+  private static final int HELD_UNITS = 2;
+  private static final int LONGEST_DELAY_UNITS = 2;
+  private static final int TIPS = 63;
+  private static final int MAX_ADDRESSES = 8_192;
+
+  /**
+   * Who sent a kept transaction first.
+   *
+   * @param overtakes whether it then ranked ahead of a backlog that was too long
+   */
+  record Arrival(String address, boolean overtakes) {}
+
+  /** An address's kept transactions, and how many of them overtake. */
+  private static final class Waiting {
+    int all;
+    int overtaking;
+  }
+
+  /** A block of the head's chain above F. */
+  private record Unfinalized(long number, int transactions) {}
+
+  /** A finalized block, with the count that gave the pace then. */
+  private record Finalized(long slot, long carried, long delayMillis) {}
+
+  private static final Waiting NOTHING = new Waiting();
+
+  private final ChainParams params;
+  private final LongSupplier wallMillis;
+  private final boolean refuses;
+  private final Deque<Unfinalized> unfinalized = new ArrayDeque<>();
+  private final Deque<Finalized> lately = new ArrayDeque<>();
+  private final Pace pace;
+  private final ReadyRanks ready = new ReadyRanks();
+  private final Map<String, Waiting> waiting = new HashMap<>();
+  private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
+  private final Map<String, Long> refusedMillis = new BoundedMap<>(MAX_ADDRESSES);
+
+  /** The last that entered the pool, shifted so that they sort as unsigned numbers. */
+  private final long[] tips = new long[TIPS];
+
+  private int nextTip;
+  private long inBlocks;
+  private long finalizedSlot;
+  private long mostCarried;
+  private long leastDelayMillis;
+
+  /**
+   * @param refuses false if it is only to count
+   */
+  public WaitLimit(ChainParams params, LongSupplier wallMillis, boolean refuses) {
+    this.params = params;
+    this.wallMillis = wallMillis;
+    this.refuses = refuses;
+    this.pace = newPace();
+    Arrays.fill(tips, Long.MIN_VALUE);
+  }
+
+  void enacted(Header block, int transactions) {
+    unfinalized.addLast(new Unfinalized(block.number(), transactions));
+    inBlocks += transactions;
+  }
+
+  void retracted() {
+    inBlocks -= unfinalized.pollLast() instanceof Unfinalized last ? last.transactions : 0;
+  }
+
+  void finalized(Header block) {
+    finalizedSlot = block.slot();
+    while (unfinalized.peekFirst() instanceof Unfinalized next && next.number <= block.number()) {
+      inBlocks -= unfinalized.removeFirst().transactions;
+      pace.add(finalizedSlot, next.transactions);
+    }
+    long delayMillis = wallMillis.getAsLong() - params.slotStartMillis(finalizedSlot);
+    lately.addLast(new Finalized(finalizedSlot, pace.endingAt(finalizedSlot), delayMillis));
+    lately.removeIf(each -> each.slot <= finalizedSlot - params.slotsIn(MEMORY_UNITS));
+    mostCarried = lately.stream().mapToLong(Finalized::carried).max().orElseThrow();
+    leastDelayMillis = lately.stream().mapToLong(Finalized::delayMillis).min().orElseThrow();
+  }
+
+  void pooled(long tip) {
+    tips[nextTip] = tip ^ Long.MIN_VALUE;
+    nextTip = (nextTip + 1) % TIPS;
+  }
+
+  /** So many more of this priority are ready in the pool. */
+  void readyChanged(long priority, int by) {
+    ready.change(priority, by);
+  }
+
+  Arrival kept(String address, long priority) {
+    long most = mostBacklog(isHeld(address));
+    Arrival arrival =
+        new Arrival(address, backlog() > most && ready.areFewerFrom(priority, most - inBlocks));
+    count(arrival, 1);
+    return arrival;
+  }
+
+  void released(Arrival arrival) {
+    count(arrival, -1);
+  }
+
+  private void count(Arrival arrival, int by) {
+    Waiting own = waiting.computeIfAbsent(arrival.address, _ -> new Waiting());
+    own.all += by;
+    own.overtaking += arrival.overtakes ? by : 0;
+    if (own.all == 0) {
+      waiting.remove(arrival.address);
+    }
+  }
+
+  void finalizedFor(Arrival arrival) {
+    paces.computeIfAbsent(arrival.address, _ -> newPace()).add(finalizedSlot, 1);
+  }
+
+  long backlog() {
+    return ready.total() + inBlocks;
+  }
+
+  /** How many more this address may submit, whatever they are. It may be below 0. */
+  long room(String address) {
+    if (!refuses) {
+      return Long.MAX_VALUE;
+    }
+    boolean isHeld = isHeld(address);
+    Waiting own = waiting.getOrDefault(address, NOTHING);
+    long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
+    long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+    long mostOwn = Math.max(few + own.overtaking, carriedIn(spanMillis(isHeld), carried));
+    return Math.max(mostBacklog(isHeld) - backlog(), mostOwn - own.all);
+  }
+
+  boolean outbids(long tip) {
+    long[] sorted = tips.clone();
+    Arrays.sort(sorted);
+    return Tips.canReplace(tip, sorted[TIPS / 2] ^ Long.MIN_VALUE);
+  }
+
+  SubmitResult.Busy refuse(String address) {
+    refusedMillis.put(address, wallMillis.getAsLong());
+    // Those who were refused together should not return together.
+    return new SubmitResult.Busy(ThreadLocalRandom.current().nextLong(units(1) / 2, units(1) + 1));
+  }
+
+  private long mostBacklog(boolean isHeld) {
+    return Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis(isHeld), mostCarried));
+  }
+
+  private long spanMillis(boolean isHeld) {
+    return isHeld ? shortSpanMillis() : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+  }
+
+  private boolean isHeld(String address) {
+    return refusedMillis.get(address) instanceof Long millis && isWithin(HELD_UNITS, millis);
+  }
+
+  /** A clock that was set back must not prolong anything by as much. */
+  private boolean isWithin(int units, long sinceMillis) {
+    return Math.abs(wallMillis.getAsLong() - sinceMillis) < units(units);
+  }
+
+  /** How long one takes that just misses a block, on a network with no queue. */
+  private long shortSpanMillis() {
+    long gossipMillis = params.gossipMillis();
+    long delayMillis =
+        Math.max(gossipMillis, Math.min(leastDelayMillis, units(LONGEST_DELAY_UNITS)));
+    return params.slotMillis() + gossipMillis / 2 + delayMillis;
+  }
+
+  private long carriedIn(long millis, long carried) {
+    return carried * millis / units(PACE_UNITS);
+  }
+
+  private Pace newPace() {
+    return new Pace(params.slotsIn(PACE_UNITS));
+  }
+
+  private long units(int count) {
+    return count * params.unitMillis();
+  }
+}
