@@ -26,9 +26,11 @@ export class Wire {
     this.post = new Post(this.thread, queueMicrotask, this.hear.bind(this), (id, data) =>
       this.connections.get(id)?.push(data),
     );
+    this.thread.unref();
   }
 
   async listen(endpoint: Endpoint): Promise<void> {
+    this.thread.ref();
     this.post.note({ type: "listen", endpoint });
     const failure = await new Promise<string | undefined>((it) => (this.settleListening = it));
     if (failure) throw new Error(failure);
