@@ -51,11 +51,9 @@ export class Executor {
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
-  private readonly rehearsal: Rehearsal;
+  private rehearsal?: Rehearsal;
 
-  constructor(private readonly node: Host) {
-    this.rehearsal = new Rehearsal(node);
-  }
+  constructor(private readonly node: Host) {}
 
   /** The blocks that could be executed now. */
   get ready(): TreeBlock[] {
@@ -88,7 +86,7 @@ export class Executor {
     if (this.isWarmingDue) this.run(this.warmUp());
     // Some of this work is for nothing, and only a validator's wait delays others.
     else if (consensus.signers.length > 0 && !this.isBlockOnItsWay) {
-      void this.rehearsal.goOn(tree.head.header);
+      void (this.rehearsal ??= new Rehearsal(this.node)).goOn(tree.head.header);
     }
   }
 
@@ -232,7 +230,9 @@ export class Executor {
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
-    const most = mayFill ? Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most)) : 0;
+    const most = mayFill
+      ? Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most))
+      : 0;
     const order = { parent: parent.header, slot, author: signer.key, draw: this.draws.get(duty) };
     const builder = new Builder(chain.executing, order);
     await builder.fill(pool, most, this.fillingMillis);
