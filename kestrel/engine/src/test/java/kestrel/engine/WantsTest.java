@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.engine.api.Effect;
@@ -294,6 +295,28 @@ class WantsTest {
   }
 
   @Test
+  void sweepsGoOnFromWhereTheyStoppedUntilAPoolOfManyBlocksIsOfferedOnce() {
+    List<RankedTransaction> flood = flood(30_000, 5, 1);
+    story.hear(bob, Wants.NOTHING);
+    pool(flood);
+    story.pass(1000);
+    // It has all but some that no single sweep reaches.
+    flood.stream()
+        .limit(29_000)
+        .map(each -> each.transaction().shortId())
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(ids -> story.hear(bob, new HaveTransactions(ids)));
+
+    story.hear(bob, Wants.EVERYTHING);
+    story.pass(1);
+    assertThat(offeredTo(bob)).isEmpty();
+    story.pass(6000);
+
+    assertThat(offeredTo(bob))
+        .isEqualTo(flood.stream().skip(29_000).map(each -> each.transaction().shortId()).toList());
+  }
+
+  @Test
   void aPaymentIsSentBeforeLargeTransactionsUseUpAPeersBytes() {
     List<Transaction> all = new ArrayList<>();
     for (int i = 0; i < 50; i++) {
@@ -335,6 +358,19 @@ class WantsTest {
     story.pass(1000);
 
     assertThat(offeredTo(bob)).containsExactly(PAYMENT.shortId());
+  }
+
+  @Test
+  void whatCouldNotBeOfferedYetIsCheckedTogetherAndOfferedNoLater() {
+    List<Transaction> two = flood(2, 0, 0).stream().map(RankedTransaction::transaction).toList();
+    story.pass(2000);
+    pool(RankedTransaction.equally(List.of(PAYMENT)));
+    assertThat(offeredTo(bob)).containsExactly(PAYMENT.shortId());
+
+    two.forEach(each -> story.hear(alice, new Transactions(List.of(each))));
+    assertThat(story.take(Effect.Admit.class)).isEmpty();
+    story.pass(story.genesis.params().gossipMillis() / 10 - 1);
+    assertThat(story.take(Effect.Admit.class)).containsExactly(new Effect.Admit(two));
   }
 
   @Test

@@ -3,6 +3,7 @@ package kestrel.engine.validator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Outbox;
 import kestrel.engine.api.VoteCause;
@@ -24,6 +25,10 @@ public final class Voter {
   private final long gossipMillis;
   private final long splitMillis;
   private final BlockTree tree;
+
+  /** F, or the block that it is about to be while a move is stored (F10). */
+  private final Supplier<LiveBlock> finalized;
+
   private final VotePool votes;
   private final LocalValidators keys;
   private final ShadowVoter shadow;
@@ -44,6 +49,7 @@ public final class Voter {
   public Voter(
       ChainParams params,
       BlockTree tree,
+      Supplier<LiveBlock> finalized,
       VotePool votes,
       LocalValidators keys,
       ShadowVoter shadow,
@@ -51,6 +57,7 @@ public final class Voter {
     this.gossipMillis = params.gossipMillis();
     this.splitMillis = params.unitMillis() / 10;
     this.tree = tree;
+    this.finalized = finalized;
     this.votes = votes;
     this.keys = keys;
     this.shadow = shadow;
@@ -92,8 +99,8 @@ public final class Voter {
     return false;
   }
 
-  private static boolean isWorthAVote(@Nullable LiveBlock block) {
-    return block != null && block.isValid() && !block.isFinalized();
+  private boolean isWorthAVote(@Nullable LiveBlock block) {
+    return block != null && block.isValid() && !finalized.get().isAtOrAbove(block);
   }
 
   /** As the round's primary, names the last round's estimate if that is not final (F9, Propose). */
@@ -101,7 +108,7 @@ public final class Voter {
     LiveBlock estimate = lastRound().estimate();
     Key primary = votes.primary(round());
     return wokeMillis != ASLEEP
-        && !estimate.isFinalized()
+        && !finalized.get().isAtOrAbove(estimate)
         && estimate.isEligible()
         && castByOwnKeys(
             VoteCause.PRIMARY,
@@ -125,7 +132,7 @@ public final class Voter {
     if (thisRound().completable()) {
       return VoteCause.COMPLETABLE;
     }
-    if (candidate != lastRound().estimate() && tree.finalized().number() > h2 && !awaitsRival) {
+    if (candidate != lastRound().estimate() && finalized.get().number() > h2 && !awaitsRival) {
       return VoteCause.NEW_BLOCK;
     }
     return nowMillis >= prevoteMillis() ? VoteCause.TIMER : null;
@@ -162,7 +169,7 @@ public final class Voter {
     if (round.prevotesSettled()) {
       return VoteCause.PREVOTES_SETTLED;
     }
-    if (tree.finalized().number() > h1 && round.splitIsEvident()) {
+    if (finalized.get().number() > h1 && round.splitIsEvident()) {
       return VoteCause.SPLIT;
     }
     return nowMillis >= precommitMillis() ? VoteCause.TIMER : null;
@@ -236,7 +243,7 @@ public final class Voter {
     votes.enterRound(round);
     h2 = h1;
     h1 = h0;
-    h0 = tree.finalized().number();
+    h0 = finalized.get().number();
     wokeMillis = ASLEEP;
     ghostMillis = ASLEEP;
   }
@@ -251,7 +258,7 @@ public final class Voter {
 
   /** Members that are down will never settle split prevotes, so the wait for them is short. */
   private long precommitMillis() {
-    boolean isAdvancing = tree.finalized().number() > h2;
+    boolean isAdvancing = finalized.get().number() > h2;
     return Math.min(
         wokeMillis + 4 * gossipMillis, isAdvancing ? ghostMillis + splitMillis : ASLEEP);
   }
