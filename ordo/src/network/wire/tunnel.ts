@@ -31,7 +31,7 @@ export class Tunnel {
     readonly plain: Socket,
     private readonly post: Post<News, Order>,
   ) {
-    plain.on("error", ({ message }) => this.close(message));
+    plain.on("error", ({ message }) => (this.failure ??= message));
     plain.on("close", () => {
       if (this.isDialled || this.isSecure) post.note({ type: "closed", id, failure: this.failure });
     });
