@@ -24,16 +24,7 @@ const callers = new Map<number, { origin: string; socket: Socket }>();
 const barred = new Set<string>();
 let lastCaller = 0;
 
-const GAP = Number(process.env.WIRE_GAP ?? 0);
-let sentMillis = 0;
-function later(send: () => void): void {
-  const wait = sentMillis + GAP - performance.now();
-  const go = () => ((sentMillis = performance.now()), send());
-  if (wait > 0) setTimeout(go, wait);
-  else setImmediate(go);
-}
-
-const post = new Post<News, Order>(parentPort!, later, obey, (id, data) =>
+const post = new Post<News, Order>(parentPort!, setImmediate, obey, (id, data) =>
   tunnels.get(id)?.write(data),
 );
 const server = createServer({ pauseOnConnect: true, noDelay: true }, answer);
