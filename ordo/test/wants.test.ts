@@ -235,12 +235,14 @@ test("entries go to those who ask, and one whose check is wrong is fetched", asy
   const place = { parentHash: net.genesis.hash, number: 1, slot: 1, announcement: null };
   const header = sealHeader({ ...net.genesis, ...place, bodyRoot: bodyRoot(body) }, member(0));
   await b.want({ offers: true, leastPriority: 0n });
-  a.peer.send({ type: "transactions", transactions: body });
+  // As if the second had the short id of another, which is pooled.
+  const namesake = payment(2, 0);
+  a.peer.send({ type: "transactions", transactions: [body[0], namesake] });
   await b.hears("haveTransactions");
 
   a.peer.send({ type: "announce", header, entries: null });
   assert.equal((await a.hears("wantEntries")).block, header.hash);
-  const entries = [entryOf(header.hash, hashOf(body[0])), entryOf(ZERO_HASH, hashOf(body[1]))];
+  const entries = [entryOf(header.hash, hashOf(body[0])), entryOf(ZERO_HASH, hashOf(namesake))];
   a.peer.send({ type: "announce", header, entries });
   const { id, indices } = await a.hears("getMissing");
   assert.deepEqual(indices, [1]);
