@@ -4,7 +4,14 @@ import { EventEmitter } from "node:events";
 import { isDeepStrictEqual } from "node:util";
 import type { Key } from "../../core/codec/block.js";
 import type { Stream } from "../link.js";
-import { RECEIPT_BYTES, type Ends, type News, type Order, type Post, type Standing } from "./post.js";
+import {
+  RECEIPT_BYTES,
+  type Ends,
+  type News,
+  type Order,
+  type Post,
+  type Standing,
+} from "./post.js";
 
 /** A vote waits behind at most so much of the other lane, besides what the system holds. */
 const HIGH_WATER_BYTES = 2 ** 15;
