@@ -142,6 +142,11 @@ function castOf(library: string) {
   return { till, payer, sponsor, customer, shop, owners, vault: encodeAddress(vault), funded };
 }
 
+async function feedOf(node: Node, address: string, from: unknown = 1): Promise<any[]> {
+  const { events, next, finalized } = await node.rpc("tessera_events", [address], from);
+  return parseInt(next) > finalized ? events : [...events, ...(await feedOf(node, address, next))];
+}
+
 async function use(name: string, library: Library, node: Node): Promise<void> {
   const { till, payer, sponsor, customer, shop, owners, vault } = castOf(name);
   const pay = (value = AMOUNT) => library.transfer(shop.pair.address, value);
@@ -185,10 +190,9 @@ async function use(name: string, library: Library, node: Node): Promise<void> {
   const payInvoice = async () => assert.deepEqual(await ownEvents(till, invoice()), referenced);
   await Promise.all([payInvoice(), payOut(), paySponsored(), payTogether()]);
 
-  const feedOf = async (address: string) => (await node.rpc("tessera_events", [address], 1)).events;
-  const references = (await feedOf(shop.pair.address)).filter(({ name }: any) => name === "Referenced");
+  const references = (await feedOf(node, shop.pair.address)).filter(({ name }: any) => name === "Referenced");
   assert.deepEqual(references.map(({ fields }: any) => [fields.reference, fields.amount]), Array(2).fill([INVOICE, String(AMOUNT)]));
-  const namesIn = async (address: string) => (await feedOf(address)).map(({ name }: any) => name);
+  const namesIn = async (address: string) => (await feedOf(node, address)).map(({ name }: any) => name);
   assert.deepEqual(await namesIn(vault), ["NewMultisig", "Transfer", "MultisigExecuted"]);
   assert.deepEqual(await namesIn(customer.pair.address), ["Transfer", "Remarked", "Referenced", "Dispatched"]);
   assert.deepEqual(await namesIn(sponsor.pair.address), ["Dispatched", "TransactionFeePaid"]);
@@ -234,6 +238,6 @@ test("each library makes the calls that wallets know", { timeout: 300_000, concu
     }),
   );
   await Promise.all([...uses, t.test("the guide", (t) => followGuide(t, node))]);
-  const { events } = await node.rpc("tessera_events", [person("validator 1").id], 1);
+  const events = await feedOf(node, person("validator 1").id);
   assert.ok(events.some(({ name }: any) => name === "Authored"), "an author's feed has its blocks");
 });

@@ -1,5 +1,7 @@
 package lab.diff;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +17,6 @@ import kestrel.wallet.Amounts;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
 import kestrel.wallet.Era;
-import kestrel.wallet.LastBlock;
 import kestrel.wallet.StorageItem;
 import lab.Dice;
 import lab.ledger.Genesis;
@@ -24,6 +25,7 @@ import lab.ledger.Program;
 import lab.ledger.Sender;
 import lab.ledger.TrafficMix;
 import lab.ledger.Weighted;
+import org.jspecify.annotations.Nullable;
 
 /** Draws up a block's candidates: everyday traffic, laced with transactions that seek an edge. */
 final class Traffic {
@@ -50,6 +52,8 @@ final class Traffic {
   private final Noise noise;
   private final Wrappers wrappers;
   private final Weighted<Consumer<Offer>> edges;
+  private @Nullable Offer asked;
+  private boolean isFirstProgram;
 
   Traffic(Chain chain, Cast cast, double skew, Dice dice) {
     this.chain = chain;
@@ -106,12 +110,14 @@ final class Traffic {
     }
   }
 
-  /** It is one block late after an upgrade, which only leaves some candidates out. */
+  /** By the head's code, since its last block may have been the last of another program. */
   private boolean runsFirstProgram(Offer offer) {
-    return chain
-        .read(offer.branch(), StorageItem.LAST_BLOCK.key())
-        .filter(last -> LastBlock.decode(last).programVersion() == 1)
-        .isPresent();
+    if (asked != offer) {
+      byte[] code = chain.read(offer.branch(), StorageItem.CODE.key()).orElseThrow();
+      isFirstProgram = !new String(code, ISO_8859_1).contains("pallet_meta_tx");
+      asked = offer;
+    }
+    return isFirstProgram;
   }
 
   private void hoard(Offer offer) {

@@ -58,12 +58,9 @@ final class Wrappers {
     return new Call.Remark(dice.bytes(size), dice.nextBoolean());
   }
 
-  /** Some create an account, some fail, and some empty the payer. */
+  /** Some create an account, and some are too small to. They leave no user too poor for its fees. */
   private Call payment(boolean mayFail) {
     Key to = dice.oneIn(3) ? Key.fromBytes(dice.bytes(Key.BYTES)) : users.get().key();
-    if (mayFail && dice.oneIn(200)) {
-      return new Call.TransferAll(dice.oneOf(cast.mayflies).key(), true);
-    }
     long value = Amounts.MINIMUM_BALANCE - (mayFail && dice.oneIn(5) ? 1 : 0);
     return new Call.Transfer(to, BigInteger.valueOf(value), dice.nextBoolean());
   }

@@ -81,7 +81,7 @@ class DiffTest {
             "event: REFERENCED",
             "event: ITEM_FAILED",
             "event: BATCH_INTERRUPTED",
-            "event: NEW_MULTISIG",
+            "event: MULTISIG_EXECUTED",
             "candidate: presence, succeeded",
             "candidate: batch of odd keys, failed",
             "candidate: crowded keys, aborted",
