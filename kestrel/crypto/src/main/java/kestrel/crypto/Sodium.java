@@ -1,7 +1,6 @@
 package kestrel.crypto;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
@@ -26,9 +25,6 @@ final class Sodium {
   /** No collection can start during a call on heap arrays, so one must take only microseconds. */
   static final int MAX_HEAP_INPUT_BYTES = 8 << 10;
 
-  /** A longer input is hashed from a copy outside the heap, up to this length. */
-  static final int MAX_INPUT_BYTES = 1 << 20;
-
   private static final @Nullable SymbolLookup LIBRARY = open();
 
   private static final MethodHandle HASH =
@@ -42,11 +38,11 @@ final class Sodium {
 
   /** Fills the digest, or says that it could not. */
   static boolean blake2b(byte[] digest, byte[] data, int offset, int length) {
-    if (!isLoaded() || length > MAX_INPUT_BYTES) {
+    if (!isLoaded()) {
       return false;
     }
     if (length > MAX_HEAP_INPUT_BYTES) {
-      return blake2bOfACopy(digest, MemorySegment.ofArray(data).asSlice(offset, length));
+      return blake2bInPieces(MemorySegment.ofArray(digest), MemorySegment.ofArray(data).asSlice(offset, length));
     }
     MemorySegment out = MemorySegment.ofArray(digest);
     MemorySegment in = MemorySegment.ofArray(data).asSlice(offset, length);
@@ -58,29 +54,30 @@ final class Sodium {
     }
   }
 
-  private static boolean blake2bOfACopy(byte[] digest, MemorySegment data) {
+  private static boolean blake2bInPieces(MemorySegment out, MemorySegment data) {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment in = arena.allocateFrom(JAVA_BYTE, data, JAVA_BYTE, 0, data.byteSize());
-      MemorySegment out = arena.allocate(digest.length);
-      int failure =
-          (int)
-              OffHeap.HASH.invokeExact(
-                  out, out.byteSize(), in, in.byteSize(), MemorySegment.NULL, 0L);
-      MemorySegment.ofArray(digest).copyFrom(out);
-      return failure == 0;
+      MemorySegment state = arena.allocate(InPieces.STATE_BYTES, InPieces.STATE_ALIGNMENT);
+      int failure = (int) InPieces.INIT.invokeExact(state, MemorySegment.NULL, 0L, out.byteSize());
+      for (long at = 0; at < data.byteSize(); at += MAX_HEAP_INPUT_BYTES) {
+        MemorySegment piece = data.asSlice(at, Math.min(MAX_HEAP_INPUT_BYTES, data.byteSize() - at));
+        failure |= (int) InPieces.UPDATE.invokeExact(state, piece, piece.byteSize());
+      }
+      return failure == 0 && (int) InPieces.FINAL.invokeExact(state, out, out.byteSize()) == 0;
     } catch (Throwable e) {
       throw unchecked(e);
     }
   }
 
-  /** An ordinary call, during which the JVM may collect. It is linked on first use. */
-  private static final class OffHeap {
-    static final MethodHandle HASH =
-        Linker.nativeLinker()
-            .downcallHandle(
-                requireNonNull(LIBRARY).findOrThrow("crypto_generichash"),
-                FunctionDescriptor.of(
-                    JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG, ADDRESS, JAVA_LONG));
+  /** Linked on first use. */
+  private static final class InPieces {
+    /** Of {@code crypto_generichash_state}. */
+    static final int STATE_BYTES = 384;
+
+    static final int STATE_ALIGNMENT = 64;
+    static final MethodHandle INIT =
+        link("crypto_generichash_init", ADDRESS, ADDRESS, JAVA_LONG, JAVA_LONG);
+    static final MethodHandle UPDATE = link("crypto_generichash_update", ADDRESS, ADDRESS, JAVA_LONG);
+    static final MethodHandle FINAL = link("crypto_generichash_final", ADDRESS, ADDRESS, JAVA_LONG);
   }
 
   /** The encoding of [s]B - [k]A, or null if A is no point. Each has 32 bytes. */

@@ -27,11 +27,11 @@ class SodiumTest {
   }
 
   @Test
-  void agreesOnInputsThatAreTooLongToHashOnTheHeap() {
-    byte[] data = new byte[Sodium.MAX_INPUT_BYTES + 3];
+  void agreesOnInputsThatAreTooLongForOneCall() {
+    byte[] data = new byte[(4 << 20) + 3];
     new Random(3).nextBytes(data);
     int most = Sodium.MAX_HEAP_INPUT_BYTES;
-    for (int length : new int[] {most, most + 1, Sodium.MAX_INPUT_BYTES}) {
+    for (int length : new int[] {most, most + 1, 3 * most - 1, 4 << 20}) {
       byte[] quick = new byte[32];
       byte[] portable = new byte[32];
       assertThat(Sodium.blake2b(quick, data, 3, length)).isTrue();
