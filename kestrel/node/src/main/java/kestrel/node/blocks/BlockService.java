@@ -148,7 +148,7 @@ public final class BlockService {
     building.execute(() -> {
       ordersWaiting.decrementAndGet();
       try {
-        events.accept(draft(order));
+        draft(order);
       } catch (StateGone gone) {
         reasons.dropped(Drop.BUILD_ORPHANED, order);
         events.accept(new Event.BuildFailed());
@@ -310,30 +310,31 @@ public final class BlockService {
     return Math.min(params.gossipMillis(), params.slotMillis() / 3);
   }
 
-  private Event draft(Effect.Build order) {
+  /** It tells the engine first, and then the log. */
+  private void draft(Effect.Build order) {
     ChainParams params = store.genesis().params();
     long startedMillis = clock.wallMillis();
     long deadlineMillis = clock.timerMillis() + buildMillis(params);
     BuildResult build = buildUntil(order, () -> clock.timerMillis() > deadlineMillis);
-    return switch (build) {
+    switch (build) {
       case BuildResult.Draft draft -> {
         boolean isLate = clock.timerMillis() > deadlineMillis;
+        drafted = new Drafted(draft, startedMillis, clock.wallMillis());
+        events.accept(new Event.Built(draft.header(), draft.body()));
         explainShortfall(draft, isLate);
         log.info(
             "Block {} ends at {} transactions: {}",
             draft.header().number(),
             draft.body().size(),
             BlockEnd.of(draft, order, params, isLate).reason);
-        drafted = new Drafted(draft, startedMillis, clock.wallMillis());
-        yield new Event.Built(draft.header(), draft.body());
       }
       case BuildResult.NoBlock(Verdict.Rejected cause) -> {
         log.error(
             "The program allows no block on {}: {}. If that lasts, see docs/upgrading.md",
             order.parent(),
             cause.detail());
-        yield new Event.BuildFailed();
+        events.accept(new Event.BuildFailed());
       }
-    };
+    }
   }
 }
