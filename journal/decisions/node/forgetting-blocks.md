@@ -21,3 +21,15 @@ It misses a smaller gap, which happens if every peer has itself joined lately.
 **What we saw.** With the store alone, 14,000 blocks of 2,000 transactions and no changes of state (an early experiment, one run): the chain's database grew to 2.3 GB
 by block 5,000. Sampled every 1,000 blocks from there, it held 2.1 to 2.5 GB, but once 3.2, in 34 to 48 files. We put that peak down to a compaction, without having looked.
 A whole node has not yet been run for that long.
+
+## A small disk
+
+Blocks later came to stay while 64 GiB were free, and the last 20 GiB however full the disk was. At 4,000 payments a second those take six hours, so a disk of 20 GB filled on its first day.
+
+| Option | Verdict |
+|---|---|
+| A default for `history_gib` | No number suits both a disk of 20 GB and one of 2 TB, and a low one would delete what upgraded nodes hold |
+| **Let those 20 GiB take at most half of the room that there is for them** | Chosen. On a disk of over 40 GB it changes nothing |
+
+The blocks that N11 demands still stay, whatever the disk: about 4.5 GB on the fast preset at that rate.
+The code that chooses what to forget also warns, once, at three quarters of the room, so no block can go before the warning. `HistoryRoomTest` plays two weeks on disks of 10 GiB to 1,000. No real disk was filled.
