@@ -20,11 +20,13 @@ export function awaitsRival(node: View, candidate: TreeBlock): boolean {
   return node.slots.perUnit > 1 && (mayGetRival(node, candidate) || hasRivalReady(node, candidate));
 }
 
-/** A backup's block, or one that passes over a slot, until the next turn. */
-function mayGetRival({ clock, slots, tree }: View, { author, header, parent }: TreeBlock): boolean {
+/** A backup's block until the next turn, and one that passes over a slot until then or the slot's middle. */
+function mayGetRival({ clock, slots, tree }: View, block: TreeBlock): boolean {
+  const { header, parent } = block;
   if (header.slot !== clock.slot || !parent) return false;
-  const turn = tree.turnOf(author, parent);
-  const mayLose = turn > 0 || parent.header.slot < header.slot - 1;
+  const turn = tree.turnOf(block);
+  const passesOver = parent.header.slot < header.slot - 1;
+  const mayLose = turn > 0 || (passesOver && 2 * clock.millisIntoSlot < slots.millis);
   return mayLose && clock.now < slots.window(header.slot, turn + 1);
 }
 

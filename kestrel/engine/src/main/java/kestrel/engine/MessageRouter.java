@@ -29,10 +29,12 @@ import kestrel.engine.gossip.VoteFetch;
 import kestrel.engine.gossip.VoteGossip;
 import kestrel.engine.gossip.VoteSources;
 import kestrel.engine.gossip.WantsBeacon;
+import kestrel.engine.gossip.WordGossip;
 import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerConnections;
 import kestrel.engine.peers.PeerContext;
+import kestrel.engine.peers.Pings;
 import kestrel.engine.peers.Prices;
 import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.StatusBeacon;
@@ -47,6 +49,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.AskEcho;
@@ -60,6 +63,7 @@ import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
+import kestrel.protocol.wire.Ping;
 import kestrel.protocol.wire.Request;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Route;
@@ -70,6 +74,7 @@ import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
+import kestrel.protocol.wire.Words;
 
 /** The wire protocol as one state machine: it hands each event to the part that it concerns. */
 public final class MessageRouter {
@@ -78,6 +83,7 @@ public final class MessageRouter {
   private final RecentTransactions recent = new RecentTransactions();
   final PeerConnections roster;
   private final StatusBeacon beacon;
+  private final Pings pings;
   private final Routes routes;
   private final VoteSources voteSources;
   private final GatheredRound gathered;
@@ -85,6 +91,7 @@ public final class MessageRouter {
   private final VoteFetch voteFetch;
   private final HeartbeatGossip heartbeats;
   private final RollGossip rolls;
+  private final WordGossip words;
   private final ChallengeFolding folding;
   private final ClaimGossip claims;
   private final IdleKeys idleKeys;
@@ -100,6 +107,7 @@ public final class MessageRouter {
     this.context = new PeerContext(consensus, settings, random);
     this.consensus = consensus;
     this.beacon = new StatusBeacon(context);
+    this.pings = new Pings(context);
     this.routes = new Routes(context);
     this.voteSources = new VoteSources(context);
     this.gathered = new GatheredRound(context);
@@ -107,6 +115,7 @@ public final class MessageRouter {
     this.voteFetch = new VoteFetch(context, voteSources, gathered);
     this.heartbeats = new HeartbeatGossip(context);
     this.rolls = new RollGossip(context);
+    this.words = new WordGossip(context);
     this.folding = new ChallengeFolding(context);
     this.claims = new ClaimGossip(context);
     this.idleKeys = new IdleKeys(context);
@@ -140,11 +149,13 @@ public final class MessageRouter {
     consensus.takeNews().forEach(this::spread);
     routes.advance();
     beacon.advance();
+    pings.advance();
     context.load.advance();
     admission.advance(transactionGossip.nextOfferMillis());
     votes.advance();
     voteFetch.advance();
     heartbeats.advance();
+    words.advance();
     if (transactionFetch.advance()) {
       wants.stockTaken();
     }
@@ -217,6 +228,10 @@ public final class MessageRouter {
           case SignatureCheck.OfHeartbeats check -> {
             consensus.heartbeats(heartbeats.checked(check, result.good()));
             yield result.good() == check.heartbeats().size();
+          }
+          case SignatureCheck.OfWords check -> {
+            consensus.words(words.checked(check, result.good()));
+            yield result.good() == check.words().size();
           }
           case SignatureCheck.OfRoll check -> {
             if (result.good() == 1) {
@@ -303,8 +318,7 @@ public final class MessageRouter {
 
   public void unpooled(List<Transaction> transactions) {
     for (Transaction transaction : transactions) {
-      recent.unpool(transaction, context.now());
-      transactionFetch.unpooled(transaction);
+      transactionFetch.unpooled(recent.unpool(transaction, context.now()));
     }
   }
 
@@ -325,6 +339,7 @@ public final class MessageRouter {
       case Status status -> receive(peer, status);
       case Announce announce -> sync.receive(peer, announce);
       case Wants theirs -> receive(peer, theirs);
+      case Ping ping -> pings.receive(peer, ping);
       case Route route -> receive(peer, route);
       case WantEntries want -> sync.announcer.receive(peer, want);
       case Votes batch -> {
@@ -335,6 +350,7 @@ public final class MessageRouter {
       }
       case WantVotes want -> votes.receive(peer, want);
       case Heartbeats batch -> heartbeats.receive(peer, batch);
+      case Words batch -> words.receive(peer, batch);
       case Roll roll -> rolls.receive(peer, roll);
       case AskEcho ask -> folding.receive(peer, ask);
       case Claims asked -> claims.receive(peer, asked);
@@ -415,6 +431,7 @@ public final class MessageRouter {
         gathered.held(heartbeat);
         heartbeats.sendSoon();
       }
+      case News.WordHeld(Word word) -> words.held(word);
       case News.RollHeld(Roll roll) -> rolls.held(roll);
       case News.BlockWhole(Header header) -> sync.announcer.announce(header);
       case News.Finalized(Checkpoint checkpoint, _) -> {
@@ -433,6 +450,7 @@ public final class MessageRouter {
     wants.reconsider();
     votes.sendSoon();
     heartbeats.sendSoon();
+    pings.ping(peer);
     folding.welcome(peer);
     transactionGossip.welcome(peer);
     copies.welcome();
@@ -443,6 +461,7 @@ public final class MessageRouter {
     routes.forget(peer);
     votes.forget(peer);
     heartbeats.forget(peer);
+    words.forget(peer);
     voteFetch.forget(peer);
     voteSources.forget(peer);
     wants.reconsider();

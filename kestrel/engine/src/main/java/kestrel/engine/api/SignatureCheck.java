@@ -11,6 +11,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.ValidJustification;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Roll;
@@ -48,6 +49,13 @@ public sealed interface SignatureCheck {
           heartbeats,
           each ->
               new SignedMessage(each.member(), each.beat().message(genesisHash), each.signature()));
+    }
+  }
+
+  record OfWords(PeerId peer, List<Word> words, Hash genesisHash) implements SignatureCheck {
+    @Override
+    public Event.Checked run() {
+      return untilBad(this, words, word -> word.signed(genesisHash));
     }
   }
 

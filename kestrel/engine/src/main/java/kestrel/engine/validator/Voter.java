@@ -23,7 +23,7 @@ public final class Voter {
   private static final long ASLEEP = Long.MAX_VALUE / 2;
 
   private final long gossipMillis;
-  private final long slotMillis;
+  private final long splitMillis;
   private final BlockTree tree;
 
   /** F, or the block that it is about to be while a move is stored (F10). */
@@ -43,6 +43,9 @@ public final class Voter {
   /** The wake time w. Asleep, it is a time that never comes. */
   private long wokeMillis = ASLEEP;
 
+  /** The time v, at which this round first had a ghost. */
+  private long ghostMillis = ASLEEP;
+
   public Voter(
       ChainParams params,
       BlockTree tree,
@@ -52,7 +55,7 @@ public final class Voter {
       ShadowVoter shadow,
       Outbox outbox) {
     this.gossipMillis = params.gossipMillis();
-    this.slotMillis = params.slotMillis();
+    this.splitMillis = params.unitMillis() / 10;
     this.tree = tree;
     this.finalized = finalized;
     this.votes = votes;
@@ -85,11 +88,15 @@ public final class Voter {
   /** Starts the round's timers, once there is a block above F to vote for (F9, Wake). */
   public boolean wake(long nowMillis) {
     // A ghost that is early is no candidate, and nobody seals past the lease beside it (S4).
-    if (wokeMillis != ASLEEP || !(isWorthAVote(candidate()) || isWorthAVote(keys.ghost()))) {
-      return false;
+    if (wokeMillis == ASLEEP && (isWorthAVote(candidate()) || isWorthAVote(keys.ghost()))) {
+      wokeMillis = nowMillis;
+      return true;
     }
-    wokeMillis = nowMillis;
-    return true;
+    if (ghostMillis == ASLEEP && keys.ghost() != null) {
+      ghostMillis = nowMillis;
+      return true;
+    }
+    return false;
   }
 
   private boolean isWorthAVote(@Nullable LiveBlock block) {
@@ -238,6 +245,7 @@ public final class Voter {
     h1 = h0;
     h0 = finalized.get().number();
     wokeMillis = ASLEEP;
+    ghostMillis = ASLEEP;
   }
 
   private boolean hasPrevoted(SigningLog log) {
@@ -248,10 +256,11 @@ public final class Voter {
     return wokeMillis + 2 * gossipMillis;
   }
 
-  /** With short slots prevotes often split, and members that are down will never settle that. */
+  /** Members that are down will never settle split prevotes, so the wait for them is short. */
   private long precommitMillis() {
     boolean isAdvancing = finalized.get().number() > h2;
-    return wokeMillis + (isAdvancing ? Math.min(slotMillis, 4 * gossipMillis) : 4 * gossipMillis);
+    return Math.min(
+        wokeMillis + 4 * gossipMillis, isAdvancing ? ghostMillis + splitMillis : ASLEEP);
   }
 
   private long round() {
