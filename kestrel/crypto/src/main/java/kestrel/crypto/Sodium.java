@@ -42,7 +42,8 @@ final class Sodium {
       return false;
     }
     if (length > MAX_HEAP_INPUT_BYTES) {
-      return blake2bInPieces(MemorySegment.ofArray(digest), MemorySegment.ofArray(data).asSlice(offset, length));
+      return blake2bInPieces(
+          MemorySegment.ofArray(digest), MemorySegment.ofArray(data).asSlice(offset, length));
     }
     MemorySegment out = MemorySegment.ofArray(digest);
     MemorySegment in = MemorySegment.ofArray(data).asSlice(offset, length);
@@ -59,7 +60,8 @@ final class Sodium {
       MemorySegment state = arena.allocate(InPieces.STATE_BYTES, InPieces.STATE_ALIGNMENT);
       int failure = (int) InPieces.INIT.invokeExact(state, MemorySegment.NULL, 0L, out.byteSize());
       for (long at = 0; at < data.byteSize(); at += MAX_HEAP_INPUT_BYTES) {
-        MemorySegment piece = data.asSlice(at, Math.min(MAX_HEAP_INPUT_BYTES, data.byteSize() - at));
+        MemorySegment piece =
+            data.asSlice(at, Math.min(MAX_HEAP_INPUT_BYTES, data.byteSize() - at));
         failure |= (int) InPieces.UPDATE.invokeExact(state, piece, piece.byteSize());
       }
       return failure == 0 && (int) InPieces.FINAL.invokeExact(state, out, out.byteSize()) == 0;
@@ -76,7 +78,8 @@ final class Sodium {
     static final int STATE_ALIGNMENT = 64;
     static final MethodHandle INIT =
         link("crypto_generichash_init", ADDRESS, ADDRESS, JAVA_LONG, JAVA_LONG);
-    static final MethodHandle UPDATE = link("crypto_generichash_update", ADDRESS, ADDRESS, JAVA_LONG);
+    static final MethodHandle UPDATE =
+        link("crypto_generichash_update", ADDRESS, ADDRESS, JAVA_LONG);
     static final MethodHandle FINAL = link("crypto_generichash_final", ADDRESS, ADDRESS, JAVA_LONG);
   }
 
