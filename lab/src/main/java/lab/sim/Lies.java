@@ -26,6 +26,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.AskEcho;
 import kestrel.protocol.wire.Blocks;
@@ -50,6 +51,7 @@ import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.WantVotes;
 import kestrel.protocol.wire.Wants;
+import kestrel.protocol.wire.Words;
 import lab.Dice;
 
 /**
@@ -108,6 +110,15 @@ final class Lies {
       case Announce announce -> twist(announce);
       case Votes votes -> twist(votes);
       case Heartbeats(List<Heartbeat> beats) -> new Heartbeats(muddle("beats", beats, this::forge));
+      case Words(List<Word> words) ->
+          new Words(
+              words.stream()
+                  .map(word ->
+                      forges
+                          ? new Word(word.slot(), !word.isAble(), word.author(), word.signature())
+                          : word)
+                  .limit(1 + dice.nextInt(words.size()))
+                  .toList());
       case Roll roll ->
           habit("rolls", 2) == 0
               ? new Roll(roll.heartbeat(), List.of(Challenge.draw(dice)))

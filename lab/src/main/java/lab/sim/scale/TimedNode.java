@@ -72,15 +72,16 @@ final class TimedNode {
     this.address = Cluster.addressOf(index);
     this.identity = Key.fromBytes(dice.hash().toBytes());
     this.timeline = new Timeline(index);
-    this.processor = new Processor(timeline, meter, cluster.cores, cluster.slowness);
-    this.uplink = new Uplink(this, timeline, cluster.megabits);
+    this.processor =
+        new Processor(timeline, meter, cluster.conditions.cores, cluster.slownessOf(index));
+    this.uplink = new Uplink(this, timeline, cluster.conditions.megabits);
     this.chain = new ChainDisk(cluster.genesis);
     this.signer =
         Signer.open(cluster.genesis.hash(), seeds, new MemoryDisk(), new MemoryDisk(), true);
     NetworkSettings settings =
         new NetworkSettings(
             identity,
-            Feature.append("kestrel", Set.of(Feature.ROLLS)),
+            Feature.append("kestrel", cluster.conditions.features()),
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,
@@ -140,6 +141,7 @@ final class TimedNode {
     Message message = received.message();
     meter.count("messages in", 1);
     meter.count("bytes in", received.bytes());
+    meter.count("messages in: " + message.tag(), 1);
     meter.count("bytes in: " + message.tag(), received.bytes());
     switch (message) {
       case Announce announce -> hops.putIfAbsent(announce.header().hash(), itsHops);
@@ -192,7 +194,7 @@ final class TimedNode {
       case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
       case Effect.Dial(Address to, _, _) -> uplink.dial(cluster.nodeAt(to));
       case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
-        meter.count(misbehaved ? "punished: " + reason : "disconnected", 1);
+        meter.count((misbehaved ? "punished: " : "disconnected: ") + reason, 1);
         uplink.close(peer);
       }
       case Effect.Verify(SignatureCheck check) -> verify(check);
@@ -204,7 +206,11 @@ final class TimedNode {
       case Effect.KeepHighSlot _, Effect.Forget _ -> {}
       case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
       case Effect.Sign(List<SigningRequest> orders) -> after(Costs.SYNC, () -> sign(orders));
-      case Effect.Finalize finalize -> after(Costs.FINALIZE, () -> finalizeBy(finalize));
+      case Effect.Finalize finalize ->
+          after(
+              Costs.ofFinalizing(
+                  finalize.chain().stream().mapToInt(each -> transactionsOf(each).size()).sum()),
+              () -> finalizeBy(finalize));
       case Effect.Diverged _,
           Effect.DivergedOnHeader _,
           Effect.DivergedOnBody _,
@@ -218,8 +224,13 @@ final class TimedNode {
 
   private void verify(SignatureCheck check) {
     Event.Checked result = check.run();
-    boolean isOfHeartbeats = check instanceof SignatureCheck.OfHeartbeats;
-    meter.count(isOfHeartbeats ? "heartbeat checks" : "signature checks", result.good());
+    meter.count(
+        switch (check) {
+          case SignatureCheck.OfHeartbeats _ -> "heartbeat checks";
+          case SignatureCheck.OfWords _ -> "word checks";
+          default -> "signature checks";
+        },
+        result.good());
     processor.run(Worker.VERIFY, result.good() * Costs.SIGNATURE, () -> handle(result));
   }
 
@@ -281,6 +292,13 @@ final class TimedNode {
             build.rank(),
             null);
     built.add(header.bodyRoot());
+    if (cluster.isMeasured(build.slot())) {
+      for (Transaction each : body.transactions()) {
+        meter.sample(
+            "ms from submit to a block",
+            (timeline.now() - cluster.submitMicros(Cluster.serialOf(each))) / 1000);
+      }
+    }
     handle(new Event.Built(header, body));
   }
 
@@ -314,6 +332,7 @@ final class TimedNode {
     chain.finalizeBy(finalize);
     for (Header header : finalize.chain()) {
       sampleSinceSlot("ms to finality", header);
+      meter.count("blocks finalized", 1);
       meter.count("transactions finalized", transactionsOf(header).size());
       for (Transaction transaction : transactionsOf(header)) {
         Long micros = submittedMicros.remove(transaction);
@@ -336,6 +355,6 @@ final class TimedNode {
   }
 
   private void after(long micros, Runnable action) {
-    timeline.at(timeline.now() + micros * cluster.slowness, action);
+    timeline.at(timeline.now() + micros * cluster.slownessOf(index), action);
   }
 }

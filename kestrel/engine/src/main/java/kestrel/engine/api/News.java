@@ -5,6 +5,7 @@ import kestrel.protocol.vote.Checkpoint;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Roll;
 
 /** What consensus has come to hold since it was last asked, for gossip to pass on. */
@@ -17,6 +18,9 @@ public sealed interface News {
 
   /** N8. */
   record RollHeld(Roll roll) implements News {}
+
+  /** N8.1. */
+  record WordHeld(Word word) implements News {}
 
   /** N6: the block is live and whole. */
   record BlockWhole(Header header) implements News {}
