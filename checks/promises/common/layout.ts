@@ -55,5 +55,5 @@ export function chainSlotMillis({
   preset?: string;
   slot: string | number;
 }): number {
-  return preset === "fast" ? 500 : Number(slot);
+  return preset === "fast" ? 400 : Number(slot);
 }

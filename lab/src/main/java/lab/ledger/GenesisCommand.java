@@ -62,7 +62,7 @@ public final class GenesisCommand implements Callable<Integer> {
 
   @Option(
       names = "--slot-millis",
-      description = "The length of a slot. Default: 6000, or 500 if fast.")
+      description = "The length of a slot. Default: 6000, or 400 if fast.")
   private @Nullable Long slotMillis;
 
   @Option(names = "--genesis-millis", description = "Unix time of slot 0. Default: now.")

@@ -82,7 +82,7 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--slot-millis",
       paramLabel = "MS",
-      description = "The length of a slot. Default: 6000, or 500 if fast.")
+      description = "The length of a slot. Default: 6000, or 400 if fast.")
   private @Nullable Long slotMillis;
 
   @Option(

@@ -12,12 +12,21 @@ public enum Preset {
   FULL(6_000),
 
   /** For payments at a till. Its timings suit regions that are up to 200 ms apart. */
-  FAST(500);
+  FAST(400);
 
   /** How long stake stays locked in either. */
   public static final Duration LOCK = Duration.ofDays(28);
 
   private static final Timings LEAST = new Timings(500, 300, 1_000);
+
+  /** In a shorter slot, a backup's block would reach the next author too late to be built on. */
+  private static final long SHORTEST_SLOT_WITH_BACKUP_MILLIS = 500;
+
+  /**
+   * With no backup, this is half as much again as the target. A lost slot leaves a double load, and
+   * a block with all of that would be imported too late for the next author.
+   */
+  private static final long TRANSACTIONS_PER_MILLI = 6;
 
   /** A sixth of a shorter slot is too little for a block to be built and cross between regions. */
   private static final long SHORTEST_FULL_SLOT_MILLIS = 1_000;
@@ -39,12 +48,12 @@ public enum Preset {
     if (this == FULL) {
       return full;
     }
-    // Room for 8,000 transactions a second, which is twice the target.
+    boolean hasBackup = full.slotMillis() >= SHORTEST_SLOT_WITH_BACKUP_MILLIS;
     return new ChainParams(
         genesisMillis,
         full.slotMillis(),
         full.ranks(),
-        2 * full.maxTransactions(),
+        hasBackup ? 2 * full.maxTransactions() : (int) (TRANSACTIONS_PER_MILLI * full.slotMillis()),
         2 * full.maxBodyBytes(),
         full.beginFuel(),
         full.admitFuel(),
@@ -52,7 +61,7 @@ public enum Preset {
         2 * full.blockFuel(),
         new Timings(
             Math.max(full.gossipMillis(), LEAST.gossipMillis()),
-            Math.max(full.widthMillis(), LEAST.widthMillis()),
+            Math.max(hasBackup ? full.widthMillis() : full.slotMillis(), LEAST.widthMillis()),
             Math.max(full.slotMillis(), LEAST.heardMillis())));
   }
 

@@ -57,14 +57,14 @@ class GenesisFromFilesTest {
     assertThat(first.flaws()).isEmpty();
     assertThat(first.validators().members()).containsExactly(voter(1), voter(0));
     assertThat(String.join("\n", text.opening()))
-        .contains("Harbour, with the token HBR", "2030-03-01T12:00:00Z", "every 500 ms");
+        .contains("Harbour, with the token HBR", "2030-03-01T12:00:00Z", "every 400 ms");
     assertThat(String.join("\n", text.details(network.entries())))
         .contains(
             voter(0) + "  Åcme \"A\"",
             "stakes 2000 HBR of " + owner(1) + ", with 0.25 HBR free",
-            "every 7200 blocks (60 minutes), for 2 seats, with stakes of at least 1000 HBR",
-            "4838400 slots (28 days)",
-            "2 of 2, with a notice of 1209600 blocks (7 days)",
+            "every 9000 blocks (60 minutes), for 2 seats, with stakes of at least 1000 HBR",
+            "6048000 slots (28 days)",
+            "2 of 2, with a notice of 1512000 blocks (7 days)",
             "3500.25 HBR in 2 accounts");
     assertThat(text.seats(FoundersEntry.read(folder.resolve("1.entry")))).isTrue();
     assertThat(text.seats(FoundersEntry.read(folder.resolve("shared.entry")))).isFalse();
