@@ -19,7 +19,7 @@ export const PRESET = {
 };
 
 /** The fast preset's slot and timings, and the blocks in its U. */
-export const FAST = { slotMillis: 500, timings: [500, 300, 1000], pace: 2 };
+export const FAST = { slotMillis: 400, timings: [500, 400, 1000], pace: 3 };
 
 export interface Genesis {
   /** The bytes of the genesis file (spec X10). */

@@ -27,9 +27,9 @@ import lab.ledger.Genesis;
  */
 final class Stakers {
   /**
-   * A set is announced at most a block and this many U after those that its members' answers name.
+   * A set is announced at most a block and this many paces after those that its members' answers name.
    */
-  private static final int ROLL_CALL_UNITS = 3;
+  private static final int ROLL_CALL_PACES = 3;
 
   /** Five to evict a silent member, one to elect another, one to hand over, and one to spare. */
   private static final long EPOCHS_FOR_A_CHANGE = 8;
@@ -219,7 +219,7 @@ final class Stakers {
     }
     set = block.announcement();
     world.count("handovers");
-    long rollCall = block.number() - 1 - world.params.slotsIn(ROLL_CALL_UNITS);
+    long rollCall = block.number() - 1 - ROLL_CALL_PACES * world.params.slotsIn(1);
     int tolerated = (set.size() - 1) / 3;
     List<Machine> members =
         operators.stream().filter(this::isSeated).map(each -> each.machine).toList();
