@@ -122,14 +122,17 @@ final class OneBug {
   }
 
   void stallUntilChosen() {
+    long struckSlot = world.params.slotAt(world.agenda.now());
     passTheFirstSlotWithADuty();
     world.agenda.runUntil(world.agenda.now() + world.slots(1));
     Promises.require(
         !disputes().isEmpty(), "a stall raises the alarm within two slots", quirk, "none");
     int height = world.promises.chain().size();
     world.agenda.runUntil(world.agenda.now() + world.slots(world.scenario.faultySlots()));
+    // Both nodes have accepted the earlier blocks, which keys that pass may be slow to finalize.
+    List<Header> chain = world.promises.chain();
     Promises.require(
-        world.promises.chain().size() == height,
+        quirk == Quirk.WRONG_GHOST ? chain.size() == height : chain.getLast().slot() <= struckSlot,
         "what a node refuses is not signed",
         quirk,
         "finality went on");
