@@ -35,11 +35,15 @@ final class Asks {
   /** Two rounds hold no more of one member, even of one that votes twice (F2). */
   private static final int VOTES_OF_A_MEMBER = 10;
 
+  /** After peers have left it to be shown a block, it does not wait for them for this long. */
+  private static final int EAGER_UNITS = 4;
+
   private final KeyHolder.Parts parts;
   private final SignerSession session;
   private final long gossipMillis;
   private final Set<Ask> lacking = new LinkedHashSet<>();
   private final Map<Ask, Long> dueMillis = new LinkedHashMap<>();
+  private long eagerUntilMillis = Long.MIN_VALUE;
   private boolean wasJustShown;
   private boolean isCheckingVotes;
   private boolean isCheckingBackers;
@@ -70,7 +74,7 @@ final class Asks {
     long nowMillis = parts.clock().timerMillis();
     dueMillis.keySet().retainAll(lacking);
     for (Ask ask : lacking) {
-      long firstMillis = wasJustShown ? nowMillis : nowMillis + gossipMillis / 4;
+      long firstMillis = wasJustShown || nowMillis < eagerUntilMillis ? nowMillis : nowMillis + gossipMillis / 4;
       if (dueMillis.computeIfAbsent(ask, _ -> firstMillis) <= nowMillis) {
         dueMillis.put(ask, nowMillis + gossipMillis);
         session.send(ask);
@@ -95,6 +99,10 @@ final class Asks {
 
   void noteShown() {
     wasJustShown = true;
+    long nowMillis = parts.clock().timerMillis();
+    if (nowMillis >= eagerUntilMillis) {
+      eagerUntilMillis = nowMillis + EAGER_UNITS * parts.genesis().params().unitMillis();
+    }
   }
 
   /** Checking is this node's own work, so a partner that could add to it could make it absent. */
