@@ -27,7 +27,8 @@ import lab.ledger.Genesis;
  */
 final class Stakers {
   /**
-   * A set is announced at most a block and this many paces after those that its members' answers name.
+   * A set is announced at most a block and this many paces after those that its members' answers
+   * name.
    */
   private static final int ROLL_CALL_PACES = 3;
 

@@ -74,7 +74,8 @@ final class Asks {
     long nowMillis = parts.clock().timerMillis();
     dueMillis.keySet().retainAll(lacking);
     for (Ask ask : lacking) {
-      long firstMillis = wasJustShown || nowMillis < eagerUntilMillis ? nowMillis : nowMillis + gossipMillis / 4;
+      long firstMillis =
+          wasJustShown || nowMillis < eagerUntilMillis ? nowMillis : nowMillis + gossipMillis / 4;
       if (dueMillis.computeIfAbsent(ask, _ -> firstMillis) <= nowMillis) {
         dueMillis.put(ask, nowMillis + gossipMillis);
         session.send(ask);
