@@ -67,13 +67,16 @@ async function polkadotJs(t: TestContext, node: Node): Promise<Library> {
 }
 
 async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
-  const client = createWsClient(node.url, { websocketClass: WebSocket as unknown as WebSocketClass });
+  const client = createWsClient(node.url, {
+    websocketClass: WebSocket as unknown as WebSocketClass,
+  });
   t.after(() => client.destroy());
   const api: any = client.getUnsafeApi();
   const { Balances, System, Utility, Multisig, MetaTx } = api.tx;
   const inner = (calls: any[]) => ({ calls: calls.map(({ decodedCall }) => decodedCall) });
   return {
-    transfer: (to, value) => Balances.transfer_keep_alive({ dest: { type: "Id", value: to }, value }),
+    transfer: (to, value) =>
+      Balances.transfer_keep_alive({ dest: { type: "Id", value: to }, value }),
     remarkWithEvent: (text) => System.remark_with_event({ remark: hexToU8a(text) }),
     batchAll: (calls) => Utility.batch_all(inner(calls)),
     forceBatch: (calls) => Utility.force_batch(inner(calls)),
@@ -87,7 +90,13 @@ async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
       }),
     sponsored: ({ signature, signer, nonce, lastBlock }, { decodedCall: call }) =>
       MetaTx.dispatch({
-        meta_tx: { signature: { type: "Ed25519", value: signature }, signer, nonce, last_block: lastBlock, call },
+        meta_tx: {
+          signature: { type: "Ed25519", value: signature },
+          signer,
+          nonce,
+          last_block: lastBlock,
+          call,
+        },
       }),
     bytesOf: (call) => call.getEncodedData(),
     async send({ id, sign }, call) {
@@ -99,7 +108,8 @@ async function polkadotApi(t: TestContext, node: Node): Promise<Library> {
       const { value } = await api.apis.DryRunApi.dry_run_call(origin, decodedCall, 5);
       return value.execution_result.success;
     },
-    openedAt: async (address) => (await api.query.Multisig.Multisigs.getEntries(address))[0].value.when,
+    openedAt: async (address) =>
+      (await api.query.Multisig.Multisigs.getEntries(address))[0].value.when,
     batchLimit: () => api.constants.Utility.batched_calls_limit(),
     totalIssuance: () => api.query.Balances.TotalIssuance.getValue(),
   };
@@ -115,16 +125,22 @@ async function dedot(t: TestContext, node: Node): Promise<Library> {
     remarkWithEvent: system.remarkWithEvent,
     batchAll: (calls) => utility.batchAll(inner(calls)),
     forceBatch: (calls) => utility.forceBatch(inner(calls)),
-    asMulti: (others, when, { call }) => multisig.asMulti(2, others, when, call, { refTime: 0n, proofSize: 0n }),
+    asMulti: (others, when, { call }) =>
+      multisig.asMulti(2, others, when, call, { refTime: 0n, proofSize: 0n }),
     sponsored: (consent, { call }) =>
-      metaTx.dispatch({ ...consent, signature: { type: "Ed25519", value: consent.signature }, call }),
+      metaTx.dispatch({
+        ...consent,
+        signature: { type: "Ed25519", value: consent.signature },
+        call,
+      }),
     bytesOf: async ({ callU8a }) => callU8a,
     async send({ pair }, call) {
       const { events } = await call.signAndSend(pair).untilFinalized();
       return events.map(({ event: { palletEvent } }: any) => palletEvent.name ?? palletEvent);
     },
     wouldSucceed: async ({ pair }, call) => (await call.dryRun(pair)).value.isOk,
-    openedAt: async (address) => (await client.query.multisig.multisigs.entries(address))[0][1].when,
+    openedAt: async (address) =>
+      (await client.query.multisig.multisigs.entries(address))[0][1].when,
     batchLimit: async () => client.consts.utility.batchedCallsLimit,
     totalIssuance: () => client.query.balances.totalIssuance(),
   };
@@ -134,10 +150,16 @@ const LIBRARIES = { "polkadot.js": polkadotJs, "polkadot-api": polkadotApi, dedo
 const VERDICT = ["TransactionFeePaid", "ExtrinsicSuccess"];
 
 function castOf(library: string) {
-  const [till, payer, sponsor, customer, shop, ...owners] = "till payer sponsor customer shop first second"
-    .split(" ")
-    .map((role) => person(`${library}'s ${role}`));
-  const vault = u8aToHex(createKeyMulti(owners.map(({ id }) => id), 2));
+  const [till, payer, sponsor, customer, shop, ...owners] =
+    "till payer sponsor customer shop first second"
+      .split(" ")
+      .map((role) => person(`${library}'s ${role}`));
+  const vault = u8aToHex(
+    createKeyMulti(
+      owners.map(({ id }) => id),
+      2,
+    ),
+  );
   const funded = [...[till, payer, sponsor, customer, shop, ...owners].map(({ id }) => id), vault];
   return { till, payer, sponsor, customer, shop, owners, vault: encodeAddress(vault), funded };
 }
@@ -165,7 +187,9 @@ async function use(name: string, library: Library, node: Node): Promise<void> {
     );
     assert.equal(await library.wouldSucceed(payer, library.batchAll(items)), false);
     assert.equal(await library.wouldSucceed(payer, library.forceBatch(items)), true);
-    const reports = (await ownEvents(payer, library.forceBatch(items))).filter((one) => /^Item/.test(one));
+    const reports = (await ownEvents(payer, library.forceBatch(items))).filter((one) =>
+      /^Item/.test(one),
+    );
     assert.deepEqual(reports, Array(BATCH).fill("ItemCompleted").with(200, "ItemFailed"));
   }
 
@@ -174,7 +198,11 @@ async function use(name: string, library: Library, node: Node): Promise<void> {
     const terms = { nonce: 0, lastBlock: 1000 };
     const bytes = await library.bytesOf(invoice());
     const message = messageFor(customer.id, bytes, { ...terms, genesisHash, sponsor: sponsor.id });
-    const consent = { ...terms, signer: customer.pair.address, signature: u8aToHex(customer.sign(message)) };
+    const consent = {
+      ...terms,
+      signer: customer.pair.address,
+      signature: u8aToHex(customer.sign(message)),
+    };
     const names = await ownEvents(sponsor, library.sponsored(consent, invoice()));
     assert.deepEqual(names, [...referenced, "Dispatched"]);
   }
@@ -190,11 +218,22 @@ async function use(name: string, library: Library, node: Node): Promise<void> {
   const payInvoice = async () => assert.deepEqual(await ownEvents(till, invoice()), referenced);
   await Promise.all([payInvoice(), payOut(), paySponsored(), payTogether()]);
 
-  const references = (await feedOf(node, shop.pair.address)).filter(({ name }: any) => name === "Referenced");
-  assert.deepEqual(references.map(({ fields }: any) => [fields.reference, fields.amount]), Array(2).fill([INVOICE, String(AMOUNT)]));
-  const namesIn = async (address: string) => (await feedOf(node, address)).map(({ name }: any) => name);
+  const references = (await feedOf(node, shop.pair.address)).filter(
+    ({ name }: any) => name === "Referenced",
+  );
+  assert.deepEqual(
+    references.map(({ fields }: any) => [fields.reference, fields.amount]),
+    Array(2).fill([INVOICE, String(AMOUNT)]),
+  );
+  const namesIn = async (address: string) =>
+    (await feedOf(node, address)).map(({ name }: any) => name);
   assert.deepEqual(await namesIn(vault), ["NewMultisig", "Transfer", "MultisigExecuted"]);
-  assert.deepEqual(await namesIn(customer.pair.address), ["Transfer", "Remarked", "Referenced", "Dispatched"]);
+  assert.deepEqual(await namesIn(customer.pair.address), [
+    "Transfer",
+    "Remarked",
+    "Referenced",
+    "Dispatched",
+  ]);
   assert.deepEqual(await namesIn(sponsor.pair.address), ["Dispatched", "TransactionFeePaid"]);
 }
 
@@ -213,31 +252,44 @@ async function followGuide(t: TestContext, node: Node): Promise<void> {
   const given = { api, pay, send, u8aConcat, createKeyMulti, ...people };
   const guide = readFileSync(`${ROOT}docs/calls.md`, "utf8");
   const code = [...guide.matchAll(/```js\n(.*?)```/gs)].map(([, block]) => block).join("\n");
-  const run = new Function(...Object.keys(given), `return (async () => {${code}; return { outcomes, wouldSucceed };})()`);
-  assert.deepEqual(await run(...Object.values(given)), { outcomes: ["ItemCompleted", "ItemCompleted"], wouldSucceed: true });
+  const run = new Function(
+    ...Object.keys(given),
+    `return (async () => {${code}; return { outcomes, wouldSucceed };})()`,
+  );
+  assert.deepEqual(await run(...Object.values(given)), {
+    outcomes: ["ItemCompleted", "ItemCompleted"],
+    wouldSucceed: true,
+  });
   const { data } = await api.query.system.account<any>(shop.id);
   assert.equal(data.free.toBigInt(), FUNDS + 5n * AMOUNT);
 }
 
-test("each library makes the calls that wallets know", { timeout: 300_000, concurrency: true }, async (t) => {
-  const funded = [...Object.keys(LIBRARIES), "the guide"].flatMap((name) => castOf(name).funded);
-  const network = await Network.start(
-    ["kestrel", "ordo"],
-    [[CODE, shippedProgram()], ...funded.map((id) => account(id, FUNDS))],
-  );
-  t.after(() => network.stop());
-  const [node] = network.nodes;
-  await node.finalizedHash(2);
-  const atFirst = BigInt(funded.length) * FUNDS;
-  const uses = Object.entries(LIBRARIES).map(([name, open]) =>
-    t.test(name, async (t) => {
-      const library = await open(t, node);
-      await use(name, library, node);
-      const total = await library.totalIssuance();
-      assert.ok(total < atFirst && total > atFirst - AMOUNT, `the total issuance is ${total}`);
-    }),
-  );
-  await Promise.all([...uses, t.test("the guide", (t) => followGuide(t, node))]);
-  const events = await feedOf(node, person("validator 1").id);
-  assert.ok(events.some(({ name }: any) => name === "Authored"), "an author's feed has its blocks");
-});
+test(
+  "each library makes the calls that wallets know",
+  { timeout: 300_000, concurrency: true },
+  async (t) => {
+    const funded = [...Object.keys(LIBRARIES), "the guide"].flatMap((name) => castOf(name).funded);
+    const network = await Network.start(
+      ["kestrel", "ordo"],
+      [[CODE, shippedProgram()], ...funded.map((id) => account(id, FUNDS))],
+    );
+    t.after(() => network.stop());
+    const [node] = network.nodes;
+    await node.finalizedHash(2);
+    const atFirst = BigInt(funded.length) * FUNDS;
+    const uses = Object.entries(LIBRARIES).map(([name, open]) =>
+      t.test(name, async (t) => {
+        const library = await open(t, node);
+        await use(name, library, node);
+        const total = await library.totalIssuance();
+        assert.ok(total < atFirst && total > atFirst - AMOUNT, `the total issuance is ${total}`);
+      }),
+    );
+    await Promise.all([...uses, t.test("the guide", (t) => followGuide(t, node))]);
+    const events = await feedOf(node, person("validator 1").id);
+    assert.ok(
+      events.some(({ name }: any) => name === "Authored"),
+      "an author's feed has its blocks",
+    );
+  },
+);

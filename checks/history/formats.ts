@@ -216,7 +216,16 @@ export function readParams(cursor: Cursor): Params {
     ,
     blockFuel,
   ] = [8, 4, 1, 4, 4, 8, 8, 8, 8].map((size) => cursor.number(size));
-  return { genesisMillis, slotMillis, ranks, maxTransactions, maxBodyBytes, beginFuel, admitFuel, blockFuel };
+  return {
+    genesisMillis,
+    slotMillis,
+    ranks,
+    maxTransactions,
+    maxBodyBytes,
+    beginFuel,
+    admitFuel,
+    blockFuel,
+  };
 }
 
 export function readGenesis(file: Cursor): Genesis {

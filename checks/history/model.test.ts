@@ -92,7 +92,9 @@ function replay(genesis: Genesis, blocks: StoryBlock[], offered: Hex[][] = []): 
 
 /** The events and errors of the calls that came with version 6. */
 const OF_PAYERS: string[] = [
-  ...Object.keys(EVENTS).filter((name) => /^Re(marked|ferenced)|^Item|Interrupted|Errors|Multisig|Dispatched/.test(name)),
+  ...Object.keys(EVENTS).filter((name) =>
+    /^Re(marked|ferenced)|^Item|Interrupted|Errors|Multisig|Dispatched/.test(name),
+  ),
   ...Object.values(Failure).filter((error) => error >= Failure.MinimumThreshold),
 ];
 
@@ -105,7 +107,12 @@ test("the model follows random batches, multisig and sponsored calls, and a cens
     const bystanders = Array.from({ length: 60 }, () => account(random.bytes(32), STAKE));
     const genesis = await makeGenesis(
       KEYS.slice(0, 2),
-      [[CODE, program(5)], soleCouncillor(senders[0]), ...bystanders, ...senders.map(({ id }) => account(id, RICH))],
+      [
+        [CODE, program(5)],
+        soleCouncillor(senders[0]),
+        ...bystanders,
+        ...senders.map(({ id }) => account(id, RICH)),
+      ],
       // So that a block counts 25 accounts.
       { genesisMillis: 0, slotMillis: 6000, beginFuel: 10_000_000 },
     );
@@ -133,7 +140,9 @@ test("the model follows random batches, multisig and sponsored calls, and a cens
 
 test("the model follows random stakers, offenders, councillors and crowds", async () => {
   const unseen = new Set([
-    ...[...Object.keys(EVENTS), ...Object.values(Failure)].filter((one) => !OF_PAYERS.includes(one)),
+    ...[...Object.keys(EVENTS), ...Object.values(Failure)].filter(
+      (one) => !OF_PAYERS.includes(one),
+    ),
     "a price",
     "a discount",
     "a stall",

@@ -72,7 +72,8 @@ export function dispatchTransaction(
   context: Context,
   events: Events,
 ): Result {
-  if (peekCall(input) != Call.Sponsored) return dispatch(input, transaction.sender, context, events);
+  if (peekCall(input) != Call.Sponsored)
+    return dispatch(input, transaction.sender, context, events);
   readCall(input);
   return new Sponsored(input).run(transaction, input, context, events);
 }

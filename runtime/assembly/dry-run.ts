@@ -51,7 +51,10 @@ export function dryRunCall(context: Context, input: Reader): Span {
   const result = dispatch(call, sender, context, events);
   const output = events.finish();
   const answer = new Writer(FRAME_SIZE + lengthOf(output)).u8(OK);
-  answer.u8(result == Result.Ok ? OK : ERROR).u8(NONE).u8(PAYS_FEE);
+  answer
+    .u8(result == Result.Ok ? OK : ERROR)
+    .u8(NONE)
+    .u8(PAYS_FEE);
   if (result == Result.Ok) {
     writeEvents(addressOf(output) + 1, addressOf(output) + lengthOf(output), answer);
   } else {

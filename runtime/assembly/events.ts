@@ -84,7 +84,10 @@ const MODULE_ERROR: u32 = 3;
 
 /** As Polkadot's `DispatchError`. */
 export function writeError(out: Writer, error: Result): Writer {
-  return out.u8(MODULE_ERROR).u8(error >> 8).u32(error & 0xff);
+  return out
+    .u8(MODULE_ERROR)
+    .u8(error >> 8)
+    .u32(error & 0xff);
 }
 
 /** The most that a dispatch may return (spec X4). */

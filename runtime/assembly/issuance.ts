@@ -5,7 +5,16 @@
 
 import { balanceIn } from "./accounts";
 import { Amount } from "./amount";
-import { ACCOUNT_ID_SIZE, AccountId, addressOf, compare, indicesAt, lengthOf, span, startsWith } from "./bytes";
+import {
+  ACCOUNT_ID_SIZE,
+  AccountId,
+  addressOf,
+  compare,
+  indicesAt,
+  lengthOf,
+  span,
+  startsWith,
+} from "./bytes";
 import { Event } from "./events";
 import { blake2_128, clear, set, Span } from "./host";
 import { Params } from "./params";

@@ -99,7 +99,12 @@ export class Signatories {
     const prefix = "modlpy/utilisuba";
     const seed = new Writer(prefix.length + this.others.sizeWithOneMore() + sizeof<u16>());
     this.others.writeWith(sender, seed.ascii(prefix));
-    return blake2_256(seed.u8(this.threshold).u8(this.threshold >> 8).written());
+    return blake2_256(
+      seed
+        .u8(this.threshold)
+        .u8(this.threshold >> 8)
+        .written(),
+    );
   }
 }
 

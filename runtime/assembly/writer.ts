@@ -47,6 +47,12 @@ export class Writer {
     return this;
   }
 
+  /** Half of a storage prefix, as it reads. Inlined, so that the compiler turns the bytes around. */
+  @inline
+  name(first: u64, second: u64): Writer {
+    return this.u128(bswap<u64>(first), bswap<u64>(second));
+  }
+
   amount(value: Amount): Writer {
     return this.u128(value.low, value.high);
   }

@@ -52,7 +52,10 @@ test("`forceBatch` goes on past a failure and `batch` stops at it, and both say 
     "BatchCompletedWithErrors",
   ]);
   assert.equal(nameOf(eventsNamed(chain, "ItemFailed")[0][0]), "ExistentialDeposit");
-  assert.deepEqual(chain.send(alice, utility.batch([good, bad, good])), [...paid, "BatchInterrupted"]);
+  assert.deepEqual(chain.send(alice, utility.batch([good, bad, good])), [
+    ...paid,
+    "BatchInterrupted",
+  ]);
   const [[index, error]] = eventsNamed(chain, "BatchInterrupted");
   assert.deepEqual([index.toNumber(), nameOf(error)], [1, "ExistentialDeposit"]);
   assert.deepEqual(chain.send(alice, utility.batch([good])), [...paid, "BatchCompleted"]);
@@ -101,7 +104,10 @@ test("every byte of a batch's records costs 1,000 fuel, so a block's fuel bounds
     () => [system.remarkWithEvent("0x")],
     () => [balances.transferKeepAlive(bob.id, 2n * RICH)],
     (at: number) => [balances.transferKeepAlive(payee(at).id, MIN), system.remark(longest)],
-    (at: number) => [balances.transferKeepAlive(payee(-at - 1).id, MIN), system.remarkWithEvent(longest)],
+    (at: number) => [
+      balances.transferKeepAlive(payee(-at - 1).id, MIN),
+      system.remarkWithEvent(longest),
+    ],
   ];
   for (const items of cheapest) {
     const meter = (chain.dispatchMeter = new StorageFuel(chain.state));
@@ -130,39 +136,54 @@ test("no call lies within its own kind, and a batch that outlives a failure hold
   ]) {
     assert.equal(refusalOf(call), "malformed");
   }
-  assert.equal(refusalOf(chain.sponsored(bob, alice, shared(utility.forceBatch([pay])))), undefined);
+  assert.equal(
+    refusalOf(chain.sponsored(bob, alice, shared(utility.forceBatch([pay])))),
+    undefined,
+  );
   assert.equal(refusalOf(utility.batchAll([shared(pay), shared(pay)])), undefined);
 });
 
 test("the program that real chains get neither offers nor admits `compute.run`", () => {
   const chain = new Chain(alice);
   const run = chain.tx.compute.run(1, 0, 0, 0, 1e5);
-  const transactions = [run, chain.tx.utility.batchAll([run])].map((call) => chain.sign(alice, call));
+  const transactions = [run, chain.tx.utility.batchAll([run])].map((call) =>
+    chain.sign(alice, call),
+  );
   assert.ok(transactions.every((one) => chain.refusal(one) === undefined));
   chain.state.set(CODE, shipped());
   chain.loadCode();
   assert.equal(chain.tx.compute, undefined);
   assert.ok(transactions.every((one) => chain.refusal(one) === "malformed"));
-  assert.ok(chain.send(alice, chain.tx.balances.transferKeepAlive(bob.id, MIN)).includes("Transfer"));
+  assert.ok(
+    chain.send(alice, chain.tx.balances.transferKeepAlive(bob.id, MIN)).includes("Transfer"),
+  );
 });
 
 test("every block's events name its author", () => {
   const chain = new Chain();
   chain.block([], carol);
-  const { event } = chain.read("system.events").find(({ event }: any) => event.method === "Authored");
+  const { event } = chain
+    .read("system.events")
+    .find(({ event }: any) => event.method === "Authored");
   assert.ok(event.data[0].eq(carol.id) && event.data[1].eq(carol.id));
 });
 
 test("a dry run tells what a transaction would do, and changes nothing", () => {
   const chain = new Chain(alice);
   const pay = (value: bigint) => chain.tx.balances.transferKeepAlive(bob.id, value);
-  const tried = (transaction: Uint8Array) => chain.query("BlockBuilder_apply_extrinsic", transaction);
+  const tried = (transaction: Uint8Array) =>
+    chain.query("BlockBuilder_apply_extrinsic", transaction);
   const errorOf = (result: any) => chain.registry.findMetaError(result.asOk.asErr.asModule).name;
   assert.ok(tried(chain.sign(alice, pay(MIN))).asOk.isOk);
   assert.equal(errorOf(tried(chain.sign(alice, pay(1n)))), "ExistentialDeposit");
   assert.equal(errorOf(tried(chain.sign(alice, pay(RICH)))), "InsufficientBalance");
-  assert.equal(errorOf(tried(chain.sign(alice, chain.sponsored(bob, alice, pay(0n), { nonce: 1 })))), "Future");
-  assert.ok(tried(chain.sign(alice, chain.sponsored(bob, alice, chain.tx.system.remark("0x")))).asOk.isOk);
+  assert.equal(
+    errorOf(tried(chain.sign(alice, chain.sponsored(bob, alice, pay(0n), { nonce: 1 })))),
+    "Future",
+  );
+  assert.ok(
+    tried(chain.sign(alice, chain.sponsored(bob, alice, chain.tx.system.remark("0x")))).asOk.isOk,
+  );
   assert.equal(tried(chain.sign(alice, pay(MIN), { nonce: 1 })).asErr.asInvalid.type, "Future");
   assert.equal(tried(chain.sign(bob, pay(MIN))).asErr.asInvalid.type, "Payment");
   assert.equal(chain.free(alice), RICH);

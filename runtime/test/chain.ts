@@ -264,7 +264,9 @@ export class Chain {
   events(): EventRecord[] {
     const isOfInherent = ({ event }: any) =>
       event.method === "ExtrinsicSuccess" && event.data[0].class.isMandatory;
-    return [...this.read("system.events")].filter((record) => !isOfInherent(record) && record.event.method !== "Authored");
+    return [...this.read("system.events")].filter(
+      (record) => !isOfInherent(record) && record.event.method !== "Authored",
+    );
   }
 
   /** Admits and dispatches, and gives the receipt. */

@@ -13,7 +13,12 @@ const SEEDS = Number(process.env.MONEY_SEEDS ?? 4);
 const BLOCKS = 40;
 const people = Array.from({ length: 8 }, (_, index) => new Person(`person ${index}`));
 const signatories = people.slice(0, 3);
-const vaults = [1, 2].map((threshold) => createKeyMulti(signatories.map(({ id }) => id), threshold));
+const vaults = [1, 2].map((threshold) =>
+  createKeyMulti(
+    signatories.map(({ id }) => id),
+    threshold,
+  ),
+);
 /** They are never paid, and sign nothing for others. */
 const sponsors = [bob, carol];
 
@@ -39,7 +44,10 @@ class Crowd {
       () => [person, this.callOf(person)],
       () => [person, this.callOf(person)],
       () => [sponsor, sponsored()],
-      () => [sponsor, sponsored(dice.oneOf([{}, { genesis: hashOf(99) }, { nonce: dice.from(0, 3) }]))],
+      () => [
+        sponsor,
+        sponsored(dice.oneOf([{}, { genesis: hashOf(99) }, { nonce: dice.from(0, 3) }])),
+      ],
       () => [sponsor, signed.length > 0 ? dice.oneOf(signed) : sponsored()],
     ])();
   }
@@ -90,7 +98,12 @@ class Crowd {
 }
 
 /** What each event does to all that its first account holds. */
-const SIGNS: Record<string, bigint> = { Transfer: -1n, TransactionFeePaid: -1n, DustLost: -1n, Deposit: 1n };
+const SIGNS: Record<string, bigint> = {
+  Transfer: -1n,
+  TransactionFeePaid: -1n,
+  DustLost: -1n,
+  Deposit: 1n,
+};
 
 /** Runs a block, and checks it. `ran` has each sponsored nonce that has been used. */
 function runBlock(chain: Chain, crowd: Crowd, ran: Set<string>, seen: Set<string>): void {
@@ -98,9 +111,13 @@ function runBlock(chain: Chain, crowd: Crowd, ran: Set<string>, seen: Set<string
     const data = chain.read("system.account", id)?.data;
     return data ? data.free.toBigInt() + data.reserved.toBigInt() : 0n;
   };
-  const ids = [alice, ...sponsors, ...people].map(({ id }) => id).concat(vaults).map((id) => u8aToHex(id));
+  const ids = [alice, ...sponsors, ...people]
+    .map(({ id }) => id)
+    .concat(vaults)
+    .map((id) => u8aToHex(id));
   const ledger = new Map<string, bigint>(ids.map((id) => [id, worthOf(id)]));
-  const add = (id: string, amount: bigint) => ledger.has(id) && ledger.set(id, ledger.get(id)! + amount);
+  const add = (id: string, amount: bigint) =>
+    ledger.has(id) && ledger.set(id, ledger.get(id)! + amount);
   const calls = new Map(Array.from({ length: 10 }, () => crowd.next()));
   const candidates = [...calls].map(([sender, call]) => chain.sign(sender, call, { tip: 7n }));
   const dues = sponsors.map((sponsor) => {
@@ -117,7 +134,8 @@ function runBlock(chain: Chain, crowd: Crowd, ran: Set<string>, seen: Set<string
     const { method, data } = event;
     const amount = (at: number) => u8aToBigInt(data[at].toU8a());
     seen.add(method);
-    if (method in SIGNS) add(data[0].toHex(), SIGNS[method] * amount(method === "Transfer" ? 2 : 1));
+    if (method in SIGNS)
+      add(data[0].toHex(), SIGNS[method] * amount(method === "Transfer" ? 2 : 1));
     if (method === "Transfer") add(data[1].toHex(), amount(2));
     if (method === "DustLost") money -= amount(1);
     if (method === "FeesBurned") money -= amount(0);
@@ -129,7 +147,10 @@ function runBlock(chain: Chain, crowd: Crowd, ran: Set<string>, seen: Set<string
   }
   assert.equal(chain.money(), money);
   assert.deepEqual(ids.map(worthOf), [...ledger.values()]);
-  assert.deepEqual(sponsors.map((sponsor) => chain.free(sponsor)), dues);
+  assert.deepEqual(
+    sponsors.map((sponsor) => chain.free(sponsor)),
+    dues,
+  );
   const total = chain.read("balances.totalIssuance");
   seen.add(total ? "a total" : "a census");
   if (total) assert.equal(total.toBigInt(), money);
@@ -146,14 +167,18 @@ test("no call makes or loses money, and a sponsored one runs once and costs its 
   }
   const wanted = ["a census", "a total", "DustLost", "KilledAccount", "Dispatched", "Referenced"];
   wanted.push("ItemFailed", "BatchInterrupted", "MultisigExecuted", "MultisigCancelled");
-  assert.deepEqual(wanted.filter((name) => !seen.has(name)), []);
+  assert.deepEqual(
+    wanted.filter((name) => !seen.has(name)),
+    [],
+  );
 });
 
 test("a chain that upgrades counts 250 accounts a block, and distrusts an earlier total", () => {
   const chain = new Chain(alice);
   chain.write("system.params", { beginFuel: 1e9 });
   for (let index = 0; index < 600; index++) chain.fund({ id: hashOf(index), sign: bob.sign }, MIN);
-  const pay = () => chain.send(alice, chain.tx.balances.transferKeepAlive(hashOf(chain.number), MIN));
+  const pay = () =>
+    chain.send(alice, chain.tx.balances.transferKeepAlive(hashOf(chain.number), MIN));
   const totalsAfter = (blocks: number) =>
     Array.from({ length: blocks }, () => pay() && chain.read("balances.totalIssuance")?.toBigInt());
   assert.deepEqual(totalsAfter(3), [undefined, undefined, chain.money()]);

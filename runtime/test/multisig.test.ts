@@ -33,13 +33,18 @@ const PAID = ["Unreserved", "NewAccount", "Transfer", "MultisigExecuted"];
 test("a call runs once, when enough different signatories have approved it", () => {
   const { chain, vault, stored, run, approve, reserved } = story(3);
   assert.deepEqual(approve(alice), ["Reserved", "NewMultisig"]);
-  const deposit = ["Base", "Factor"].map((name) => chain.constant(`multisig.deposit${name}`).toBigInt());
+  const deposit = ["Base", "Factor"].map((name) =>
+    chain.constant(`multisig.deposit${name}`).toBigInt(),
+  );
   assert.equal(reserved(), deposit[0] + 3n * deposit[1]);
   assert.deepEqual(run(alice), ["AlreadyApproved"]);
   assert.deepEqual(run(bob), ["MultisigApproval"]);
   assert.deepEqual(run(bob), ["AlreadyApproved"]);
   const { when, approvals } = stored();
-  assert.deepEqual(approvals.map((one: Uint8Array) => u8aToHex(one)), [alice, bob].map(({ id }) => u8aToHex(id)).sort());
+  assert.deepEqual(
+    approvals.map((one: Uint8Array) => u8aToHex(one)),
+    [alice, bob].map(({ id }) => u8aToHex(id)).sort(),
+  );
   assert.deepEqual(run(carol), PAID);
   assert.deepEqual(run(bob, undefined, when), ["UnexpectedTimepoint"]);
   assert.deepEqual([chain.free(vault), reserved(), stored()], [9n * MIN, 0n, undefined]);
@@ -73,7 +78,9 @@ test("an approval counts only for the operation that it names", () => {
 test("if the call fails so does the transaction, and the operation stays open", () => {
   const { chain, vault, run, stored } = story(2);
   const { balances, utility } = chain.tx;
-  const both = utility.batchAll([6n, 6n].map((share) => balances.transferKeepAlive(dave.id, share * MIN)));
+  const both = utility.batchAll(
+    [6n, 6n].map((share) => balances.transferKeepAlive(dave.id, share * MIN)),
+  );
   run(alice, both);
   assert.deepEqual(run(bob, both), ["InsufficientBalance"]);
   assert.deepEqual([chain.free(dave), stored(both).approvals.length], [undefined, 1]);
@@ -85,9 +92,14 @@ test("if the call fails so does the transaction, and the operation stays open", 
 test("a threshold of one runs at once, and only by its own call", () => {
   const { chain, vault, others, pay } = story(1);
   const { asMultiThreshold1, asMulti } = chain.tx.multisig;
-  assert.deepEqual(chain.send(bob, asMultiThreshold1(others(bob), pay)), ["NewAccount", "Transfer"]);
+  assert.deepEqual(chain.send(bob, asMultiThreshold1(others(bob), pay)), [
+    "NewAccount",
+    "Transfer",
+  ]);
   assert.equal(chain.free(vault), 9n * MIN);
-  assert.deepEqual(chain.send(bob, asMulti(1, others(bob), null, pay, WEIGHT)), ["MinimumThreshold"]);
+  assert.deepEqual(chain.send(bob, asMulti(1, others(bob), null, pay, WEIGHT)), [
+    "MinimumThreshold",
+  ]);
 });
 
 test("nobody is a signatory twice, and the threshold can be reached", () => {
@@ -99,7 +111,7 @@ test("nobody is a signatory twice, and the threshold can be reached", () => {
   assert.deepEqual(open(2, others(alice).reverse()), ["SignatoriesOutOfOrder"]);
   assert.deepEqual(open(2, [bob.id, bob.id]), ["SignatoriesOutOfOrder"]);
   assert.deepEqual(open(2, others(dave)), ["SenderInSignatories"]);
-  chain.fund(alice, 3n * MIN / 2n);
+  chain.fund(alice, (3n * MIN) / 2n);
   assert.deepEqual(open(2, others(alice)), ["InsufficientBalance"]);
 });
 
@@ -123,7 +135,8 @@ test("the transaction with the most events has room for them", () => {
     const vault = { id: createKeyMulti([alice.id, bob.id, third], 2), sign: () => third };
     chain.fund(vault, MIN + 1n);
     const pay = balances.transferAllowDeath(third, MIN);
-    return (other: Person, when: unknown) => multisig.asMulti(2, u8aSorted([other.id, third]), when, pay, WEIGHT);
+    return (other: Person, when: unknown) =>
+      multisig.asMulti(2, u8aSorted([other.id, third]), when, pay, WEIGHT);
   });
   chain.send(alice, utility.batchAll(most.map((one) => one(bob, null))));
   const last = utility.batchAll(most.map((one) => one(alice, { height: 1, index: 0 })));

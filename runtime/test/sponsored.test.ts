@@ -17,16 +17,24 @@ test("the sponsor pays the fee and nothing else, and the signer's own nonce stay
   const { chain, pay } = story();
   const own = chain.sign(bob, pay());
   assert.deepEqual(chain.send(alice, chain.sponsored(bob, alice, pay())), PAID);
-  const [, signer, sponsor] = chain.events().find(({ event }) => event.method === "Dispatched")!.event.data;
+  const [, signer, sponsor] = chain.events().find(({ event }) => event.method === "Dispatched")!
+    .event.data;
   assert.ok(signer.eq(bob.id) && sponsor.eq(alice.id));
   const fee = chain.read("transactionPayment.totals").collected.toBigInt();
-  assert.deepEqual([alice, bob, dave].map((one) => chain.free(one)! - RICH), [-fee, -MIN, MIN]);
+  assert.deepEqual(
+    [alice, bob, dave].map((one) => chain.free(one)! - RICH),
+    [-fee, -MIN, MIN],
+  );
   assert.equal(chain.refusal(own), undefined);
 });
 
 test("a signer needs no account", () => {
   const { chain } = story();
-  const call = chain.sponsored(new Person("nobody"), alice, chain.tx.system.remarkWithEvent("0x01"));
+  const call = chain.sponsored(
+    new Person("nobody"),
+    alice,
+    chain.tx.system.remarkWithEvent("0x01"),
+  );
   assert.deepEqual(chain.send(alice, call), ["Remarked", "Dispatched"]);
 });
 

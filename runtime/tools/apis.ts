@@ -23,10 +23,7 @@ export function listedApis(): Uint8Array[] {
   );
 }
 
-export function describeApis(
-  table: TypeTable,
-  types: Common & { extrinsic: TypeId },
-): object[] {
+export function describeApis(table: TypeTable, types: Common & { extrinsic: TypeId }): object[] {
   const { u32, u64, u128, bool, bytes, account, hash, extrinsic } = types;
   const plainEnum = (path: string, names: string[]) =>
     table.enum(path, Object.fromEntries(names.map((name, index) => [name, [index]])) as Variants);

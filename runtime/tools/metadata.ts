@@ -11,7 +11,15 @@ import {
   u8aToHex,
 } from "@polkadot/util";
 import { describeApis, listedApis } from "./apis.js";
-import { type Common, commonTypes, constant, map, type Pallet, plain, zerosIfAbsent } from "./pallet.js";
+import {
+  type Common,
+  commonTypes,
+  constant,
+  map,
+  type Pallet,
+  plain,
+  zerosIfAbsent,
+} from "./pallet.js";
 import { type TypeId, TypeTable, type Variants } from "./types.js";
 import type { Edition } from "./version.js";
 import { metaTx, multisig, utility } from "./wrappers.js";
@@ -200,7 +208,10 @@ function system(table: TypeTable, types: Common, version: number): Pallet {
       // Never written. Clients take the type of a header's digest from it.
       zerosIfAbsent(plain("Digest", digest), 1),
     ],
-    calls: { remark: [0, { remark: types.bytes }], remark_with_event: [7, { remark: types.bytes }] },
+    calls: {
+      remark: [0, { remark: types.bytes }],
+      remark_with_event: [7, { remark: types.bytes }],
+    },
     events: {
       ExtrinsicSuccess: [0, fuel],
       ExtrinsicFailed: [1, { dispatch_error: types.dispatchError, ...fuel }],
@@ -454,7 +465,12 @@ function timestamp(table: TypeTable, { u64 }: Common): Pallet {
 }
 
 function authorship({ account }: Common): Pallet {
-  return { name: "Authorship", index: 10, storage: [plain("Author", account)], events: { Authored: [0, { author: account, key: account }] } };
+  return {
+    name: "Authorship",
+    index: 10,
+    storage: [plain("Author", account)],
+    events: { Authored: [0, { author: account, key: account }] },
+  };
 }
 
 function snakeCase(name: string): string {

@@ -49,7 +49,9 @@ async function fateOf(file: string, { line, text }: Mutation, mutant: string): P
     .with(line - 1, text)
     .join("\n");
   const edited = new Map([[`assembly/${file}`, source]]);
-  const program = await buildProgram({ version: VERSION, forTests: true }, edited).catch(() => undefined);
+  const program = await buildProgram({ version: VERSION, forTests: true }, edited).catch(
+    () => undefined,
+  );
   if (!program) return "did not compile";
   if (original.equals(program)) return "same bytes";
   writeFileSync(mutant, program);

@@ -29,10 +29,18 @@ const OPTIONS = [
   "--disable=sign-extension,bulk-memory,nontrapping-f2i,mutable-globals",
 ];
 
-async function compile({ version, forTests }: Edition, edited: Map<string, string>): Promise<Uint8Array> {
+async function compile(
+  { version, forTests }: Edition,
+  edited: Map<string, string>,
+): Promise<Uint8Array> {
   let code: Uint8Array | undefined;
   const { error, stderr } = await asc.main(
-    [...OPTIONS, `--baseDir=${PACKAGE}`, `--use=PROGRAM_VERSION=${version}`, `--use=FOR_TESTS=${Number(forTests)}`],
+    [
+      ...OPTIONS,
+      `--baseDir=${PACKAGE}`,
+      `--use=PROGRAM_VERSION=${version}`,
+      `--use=FOR_TESTS=${Number(forTests)}`,
+    ],
     {
       readFile: async (name, folder) =>
         edited.get(name) ?? readFile(resolve(folder, name), "utf8").catch(() => null),

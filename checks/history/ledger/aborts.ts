@@ -46,7 +46,8 @@ function itemsOf(call: Call): number {
 function ownersIn(sender: Hex, call: Call): [Hex, Call][] {
   if (call.name === "batch") return call.calls.flatMap((one) => ownersIn(sender, one));
   if (call.name === "sponsored") return ownersIn(call.signer, call.inner);
-  if (call.name === "multisig") return call.inner ? ownersIn(accountOf(sender, call), call.inner) : [];
+  if (call.name === "multisig")
+    return call.inner ? ownersIn(accountOf(sender, call), call.inner) : [];
   return [[sender, call]];
 }
 

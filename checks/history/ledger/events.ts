@@ -129,8 +129,12 @@ export class Events {
   /** Those of a transaction's first such event from that record on. */
   fieldsOf(name: EventName, first: number): Buffer | undefined {
     const [id, size] = EVENTS[name];
-    const start = this.starts.slice(first, -1).find((at) => this.bytes.readUInt16BE(at + 5) === Number(id));
-    return start === undefined ? undefined : Buffer.from(this.bytes.subarray(start + 7, start + 7 + size));
+    const start = this.starts
+      .slice(first, -1)
+      .find((at) => this.bytes.readUInt16BE(at + 5) === Number(id));
+    return start === undefined
+      ? undefined
+      : Buffer.from(this.bytes.subarray(start + 7, start + 7 + size));
   }
 
   /** To be called after each transaction's last event. */

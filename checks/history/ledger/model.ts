@@ -17,7 +17,15 @@ import { isNewer, noteVersion } from "./council.js";
 import { countAccounts, followBalances } from "./issuance.js";
 import { hasCompute, versionOf } from "./sections.js";
 import { blockHashKey, Key, keyOf, MIN_BALANCE, State } from "./state.js";
-import { FLAT_WEIGHT, hasConsent, isOffered, isSignedFor, limitOf, readSigned, type Signed } from "./transactions.js";
+import {
+  FLAT_WEIGHT,
+  hasConsent,
+  isOffered,
+  isSignedFor,
+  limitOf,
+  readSigned,
+  type Signed,
+} from "./transactions.js";
 import type { Trie } from "./trie.js";
 import { useSponsoredNonce } from "./wrappers.js";
 

@@ -40,7 +40,8 @@ class SkimmedState extends State {
     const kept = this.replaced.length;
     return () => {
       undo();
-      for (const [id, account] of this.replaced.splice(kept).reverse()) this.unwritten.set(id, account);
+      for (const [id, account] of this.replaced.splice(kept).reverse())
+        this.unwritten.set(id, account);
     };
   }
 

@@ -183,7 +183,10 @@ export class State {
 
   /** By how much this block has so far changed all that each account holds. */
   gains(): [Hex, bigint][] {
-    return [...this.written].map((id) => [id, worthOf(this.account(id)) - worthOf(this.account(id, this.parent))]);
+    return [...this.written].map((id) => [
+      id,
+      worthOf(this.account(id)) - worthOf(this.account(id, this.parent)),
+    ]);
   }
 
   /** Gives what undoes all that is done from now on. */

@@ -125,8 +125,15 @@ export function isSignedFor(signed: Signed, genesisHash: Hex, eraHash: Buffer | 
 /** True of any call that is not sponsored. */
 export function hasConsent({ sender, call }: Signed, genesisHash: Hex): boolean {
   if (call.name !== "sponsored") return true;
-  const message = concat(Buffer.from("tessera/sponsored"), genesisHash, sender, blake256(call.covered));
-  return !hasSmallOrder(call.signer) && SCHEMES[call.scheme].verify(call.signer, message, call.signature);
+  const message = concat(
+    Buffer.from("tessera/sponsored"),
+    genesisHash,
+    sender,
+    blake256(call.covered),
+  );
+  return (
+    !hasSmallOrder(call.signer) && SCHEMES[call.scheme].verify(call.signer, message, call.signature)
+  );
 }
 
 export function readCouncil(cursor: Cursor): { threshold: number; members: Hex[] } {
@@ -159,7 +166,12 @@ function readBatch(cursor: Cursor, indices: string, within: Call["name"][]): Cal
   const calls = cursor.vec(() => readCall(cursor, [...within, "batch"]), 256);
   const arePlain = calls.every(({ name }) => name === "transfer" || name === "remark");
   cursor.require(onFailure === "undo" || arePlain);
-  return { name: "batch", calls, onFailure, weight: calls.reduce((sum, { weight }) => sum + weight, 1e5) };
+  return {
+    name: "batch",
+    calls,
+    onFailure,
+    weight: calls.reduce((sum, { weight }) => sum + weight, 1e5),
+  };
 }
 
 function readMultisig(cursor: Cursor, indices: string, within: Call["name"][]): Call {
@@ -186,7 +198,15 @@ function readSponsored(cursor: Cursor): Call {
   cursor.require(nonce < 2 ** 32 - 1);
   const inner = readCall(cursor, ["sponsored"]);
   const signed = { scheme, signature, covered: cursor.since(start) };
-  return { name: "sponsored", signer, nonce, lastBlock, inner, ...signed, weight: 5e5 + inner.weight };
+  return {
+    name: "sponsored",
+    signer,
+    nonce,
+    lastBlock,
+    inner,
+    ...signed,
+    weight: 5e5 + inner.weight,
+  };
 }
 
 function readCall(cursor: Cursor, within: Call["name"][]): Call {
@@ -197,7 +217,12 @@ function readCall(cursor: Cursor, within: Call["name"][]): Call {
     case "0000":
     case "0007": {
       const text = cursor.bytes(65_536);
-      return { name: "remark", text, withEvent: indices === "0007", weight: 2e5 + 10 * text.length };
+      return {
+        name: "remark",
+        text,
+        withEvent: indices === "0007",
+        weight: 2e5 + 10 * text.length,
+      };
     }
     case "0100":
     case "0103": {

@@ -10,7 +10,11 @@ import type { Named, Signed } from "./transactions.js";
 const MAX_REFERENCE_SIZE = 64;
 const OK = "0x00";
 
-export function batch(state: State, sender: Hex, { calls, onFailure }: Named<"batch">): Failure | void {
+export function batch(
+  state: State,
+  sender: Hex,
+  { calls, onFailure }: Named<"batch">,
+): Failure | void {
   const { events } = state;
   let payment: Buffer | undefined;
   let verdict: "BatchCompleted" | "BatchCompletedWithErrors" = "BatchCompleted";
@@ -25,7 +29,8 @@ export function batch(state: State, sender: Hex, { calls, onFailure }: Named<"ba
     }
     payment = one.name === "transfer" ? events.fieldsOf("Transfer", first) : undefined;
 
-    if (failure && onFailure === "stop") return events.emit("BatchInterrupted", uint(4, index), failure);
+    if (failure && onFailure === "stop")
+      return events.emit("BatchInterrupted", uint(4, index), failure);
     if (failure) {
       events.emit("ItemFailed", failure);
       verdict = "BatchCompletedWithErrors";
@@ -40,7 +45,8 @@ export function multisig(state: State, sender: Hex, call: Named<"multisig">): Fa
   const { action, threshold, others, height, hash, inner } = call;
   if (action !== "alone" && threshold < 2) return Failure.MinimumThreshold;
   if (others.length < Math.max(threshold - 1, 1)) return Failure.TooFewSignatories;
-  if (others.some((one, at) => at > 0 && others[at - 1] >= one)) return Failure.SignatoriesOutOfOrder;
+  if (others.some((one, at) => at > 0 && others[at - 1] >= one))
+    return Failure.SignatoriesOutOfOrder;
   if (others.includes(sender)) return Failure.SenderInSignatories;
   const account = accountOf(sender, call);
   if (action === "alone") return dispatch(state, account, inner!);
@@ -116,5 +122,8 @@ export function useSponsoredNonce(state: State, { sender, nonce, call }: Signed)
 
 export function sponsored(state: State, sponsor: Hex, call: Named<"sponsored">): Failure | void {
   const { signer, nonce, inner } = call;
-  return dispatch(state, signer, inner) ?? state.events.emit("Dispatched", OK, signer, sponsor, uint(4, nonce));
+  return (
+    dispatch(state, signer, inner) ??
+    state.events.emit("Dispatched", OK, signer, sponsor, uint(4, nonce))
+  );
 }

@@ -15,7 +15,12 @@ export const senders = ["first", "second", "third"].map((name) => person(`${name
 /** They only sign for sponsors. */
 const signers = [person("signer"), sr25519Person("signer"), ecdsaPerson("signer")];
 const vaults = [1, 2, 3].map((threshold) =>
-  u8aToHex(createKeyMulti(senders.map(({ id }) => id), threshold)),
+  u8aToHex(
+    createKeyMulti(
+      senders.map(({ id }) => id),
+      threshold,
+    ),
+  ),
 );
 
 const LEAVING_DUST = [
@@ -54,7 +59,10 @@ export class Payers {
     return random.pick([
       () => transferKeepAlive(dest, value),
       () => transferAllowDeath(dest, value),
-      () => (keepAlive || random.below(4) > 0 ? transferAllowDeath(dest, value) : transferAll(dest, false)),
+      () =>
+        keepAlive || random.below(4) > 0
+          ? transferAllowDeath(dest, value)
+          : transferAll(dest, false),
       () => tx.system.remark(text),
       () => tx.system.remarkWithEvent(text),
     ])();
@@ -80,7 +88,8 @@ export class Payers {
     const others = random.below(8) > 0 ? rest : random.pick([[], everyone, rest.toReversed()]);
     if (proposals.length === 0 || random.below(5) === 0) {
       const [call, threshold] = [this.plainCall(false), random.pick([1, 2, 2, 3])];
-      if (threshold === 1 && random.below(3) > 0) return tx.multisig.asMultiThreshold1(others, call);
+      if (threshold === 1 && random.below(3) > 0)
+        return tx.multisig.asMultiThreshold1(others, call);
       proposals.push({ call, threshold, height: number });
       return tx.multisig.asMulti(threshold, others, null, call, {});
     }
@@ -90,8 +99,13 @@ export class Payers {
     const run = () => tx.multisig.asMulti(threshold, others, maybe, call, {});
     return random.pick([
       run,
-      () => tx.utility.batchAll([this.payment(true), tx.multisig.approveAsMulti(threshold, others, maybe, call.hash, {})]),
-      () => (random.below(3) > 0 ? run() : tx.multisig.cancelAsMulti(threshold, others, when, call.hash)),
+      () =>
+        tx.utility.batchAll([
+          this.payment(true),
+          tx.multisig.approveAsMulti(threshold, others, maybe, call.hash, {}),
+        ]),
+      () =>
+        random.below(3) > 0 ? run() : tx.multisig.cancelAsMulti(threshold, others, when, call.hash),
     ])();
   }
 

@@ -149,8 +149,7 @@ final class CostlyBlocks {
       case MEMORY ->
           fromAnyUsers(parent, 250, () -> new Call.Compute(0, 0, 0, 1 << 24, 10_000_000));
       case ODD_SIGNATURES -> oddlySigned(parent);
-      case DEEP_PUTS ->
-          maker.sign(parent, times(Math.ceilDiv(combs, BATCH), this::deepPuts));
+      case DEEP_PUTS -> maker.sign(parent, times(Math.ceilDiv(combs, BATCH), this::deepPuts));
     };
   }
 
@@ -183,9 +182,7 @@ final class CostlyBlocks {
         TEETH / BATCH,
         part -> {
           List<Call> puts =
-              times(
-                  BATCH,
-                  i -> new Call.Put(tooth(comb, part * BATCH + i), new byte[0]));
+              times(BATCH, i -> new Call.Put(tooth(comb, part * BATCH + i), new byte[0]));
           return new Order(ownerOf(comb), new Call.Batch(puts));
         });
   }

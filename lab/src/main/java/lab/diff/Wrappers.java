@@ -58,7 +58,9 @@ final class Wrappers {
     return new Call.Remark(dice.bytes(size), dice.nextBoolean());
   }
 
-  /** Some create an account, and some are too small to. They leave no user too poor for its fees. */
+  /**
+   * Some create an account, and some are too small to. They leave no user too poor for its fees.
+   */
   private Call payment(boolean mayFail) {
     Key to = dice.oneIn(3) ? Key.fromBytes(dice.bytes(Key.BYTES)) : users.get().key();
     long value = Amounts.MINIMUM_BALANCE - (mayFail && dice.oneIn(5) ? 1 : 0);
@@ -67,12 +69,14 @@ final class Wrappers {
 
   /** From about 40 on, their events no longer fit a dispatch's output (X4). */
   private Call payments() {
-    int size = dice.oneIn(8) ? Call.MAX_BATCH : dice.oneIn(3) ? dice.nextInt(30, 60) : dice.nextInt(5);
+    int size =
+        dice.oneIn(8) ? Call.MAX_BATCH : dice.oneIn(3) ? dice.nextInt(30, 60) : dice.nextInt(5);
     boolean mayFail = dice.nextBoolean();
     Supplier<Call> item =
-        () -> dice.oneIn(3)
-            ? new Call.Remark(dice.bytes(dice.nextInt(70)), dice.nextBoolean())
-            : payment(mayFail);
+        () ->
+            dice.oneIn(3)
+                ? new Call.Remark(dice.bytes(dice.nextInt(70)), dice.nextBoolean())
+                : payment(mayFail);
     List<Call> items = Stream.generate(item).limit(size).toList();
     return dice.oneIn(3) ? new Call.Batch(items) : new Call.Payments(items, dice.nextBoolean());
   }
@@ -83,7 +87,8 @@ final class Wrappers {
 
   private void open(Offer offer) {
     List<Sender> members = Stream.generate(users).limit(SIGNATORIES).toList();
-    Multisig multisig = new Multisig(dice.nextInt(1, 4), members.stream().map(Sender::key).toList());
+    Multisig multisig =
+        new Multisig(dice.nextInt(1, 4), members.stream().map(Sender::key).toList());
     Sender first = members.getFirst();
     List<Key> others = multisig.others(first.key());
     Call call = anyCall();
@@ -125,7 +130,8 @@ final class Wrappers {
     Sender sponsor = users.get();
     Sender signer =
         dice.oneOf(
-            dice.oneOf(List.of(cast.hoarders, cast.mayflies, cast.sr25519Signers, cast.ecdsaSigners)));
+            dice.oneOf(
+                List.of(cast.hoarders, cast.mayflies, cast.sr25519Signers, cast.ecdsaSigners)));
     long next =
         chain
             .read(offer.branch(), StorageItem.sponsoredNonce(signer.key()))

@@ -179,7 +179,8 @@ public final class Genesis {
             new KeyOrder(accounts, PREFIX_BYTES, i -> StorageItem.account(holder(i))),
             1,
             this::balance);
-    return new TotalIssuance(new Overlaid(chosen.pairs().iterator(), new Overlaid(storage, balances)));
+    return new TotalIssuance(
+        new Overlaid(chosen.pairs().iterator(), new Overlaid(storage, balances)));
   }
 
   private Key holder(int index) {

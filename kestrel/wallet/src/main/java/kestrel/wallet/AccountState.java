@@ -21,7 +21,9 @@ public record AccountState(long nonce, BigInteger free, BigInteger reserved) imp
     return ScaleReader.decode(bytes, AccountState::read);
   }
 
-  /** All the money in a stored value, as the program counts it. A value of another size has none. */
+  /**
+   * All the money in a stored value, as the program counts it. A value of another size has none.
+   */
   public static BigInteger balanceIn(byte[] value) {
     if (value.length != BYTES) {
       return BigInteger.ZERO;

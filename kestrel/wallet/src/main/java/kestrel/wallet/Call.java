@@ -100,7 +100,10 @@ public interface Call extends Encodable {
     }
   }
 
-  /** Loops, recurses through narrow and wide frames, then allocates up to {@code memory}. Only the program for tests has it. */
+  /**
+   * Loops, recurses through narrow and wide frames, then allocates up to {@code memory}. Only the
+   * program for tests has it.
+   */
   record Compute(long loops, int depth, int wideDepth, long memory, long limit) implements Call {
     @Override
     public void write(ScaleWriter out) {
@@ -130,7 +133,9 @@ public interface Call extends Encodable {
     }
   }
 
-  /** Transfers and remarks, each with its own outcome. Unless {@code forced}, a failure is the last. */
+  /**
+   * Transfers and remarks, each with its own outcome. Unless {@code forced}, a failure is the last.
+   */
   record Payments(List<Call> calls, boolean forced) implements Call {
     @Override
     public void write(ScaleWriter out) {

@@ -73,7 +73,10 @@ public final class GenesisCheck {
   /** 0 for anything but a version of the shipped program. */
   static long shippedVersionOf(byte[] code) {
     try {
-      return versionOf(code).filter(GenesisCheck::isShipped).map(RuntimeVersion::specVersion).orElse(0L);
+      return versionOf(code)
+          .filter(GenesisCheck::isShipped)
+          .map(RuntimeVersion::specVersion)
+          .orElse(0L);
     } catch (InvalidProgramException _) {
       return 0;
     }

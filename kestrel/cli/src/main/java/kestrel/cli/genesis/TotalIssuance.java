@@ -14,8 +14,8 @@ import kestrel.wallet.StorageItem;
 
 /**
  * Adds the sum of all balances to a first state, if its program keeps that sum. The program would
- * otherwise spend its first blocks counting. It takes one pass, since the code and the accounts come
- * before the sum in key order.
+ * otherwise spend its first blocks counting. It takes one pass, since the code and the accounts
+ * come before the sum in key order.
  */
 public final class TotalIssuance implements Iterator<KeyValue> {
   private static final int FIRST_VERSION = 6;
