@@ -6,9 +6,9 @@ import { PassThrough } from "node:stream";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { sealHeader, shortId, ZERO_HASH } from "../src/core/codec/block.js";
-import { bytes } from "../src/core/codec/scale.js";
+import { bytes, fromHex } from "../src/core/codec/scale.js";
 import { Slots } from "../src/core/consensus/slots.js";
-import { hashOf } from "../src/core/crypto.js";
+import { blake2b, hashOf } from "../src/core/crypto.js";
 import { Announces } from "../src/network/announces.js";
 import type { Frames } from "../src/network/link.js";
 import { decodeMessage, type Message } from "../src/network/messages.js";
@@ -81,4 +81,7 @@ test("a near peer gets short ids, and a far one the newest transactions whole", 
       [true, false, true],
     ],
   );
+  const check = blake2b(Buffer.concat([header.hash, hashOf(body[1])].map(fromHex)));
+  const entry = shortId(hashOf(body[1])) + check.toString("hex", 0, 2);
+  assert.deepEqual(takers[1].sent[0].entries, [body[0], entry, body[2]]);
 });

@@ -9,7 +9,7 @@ import { bytes, encode, fromHex } from "../src/core/codec/scale.js";
 import { PRECOMMIT, voteMessage } from "../src/core/codec/votes.js";
 import { hashOf } from "../src/core/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
-import { entryOf } from "../src/network/announces.js";
+import { entryOf } from "../src/network/entries.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 

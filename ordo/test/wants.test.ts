@@ -17,7 +17,7 @@ import { encode, EMPTY, fromHex } from "../src/core/codec/scale.js";
 import { heartbeatMessage, PREVOTE, voteMessage } from "../src/core/codec/votes.js";
 import { Slots } from "../src/core/consensus/slots.js";
 import { hashOf } from "../src/core/crypto.js";
-import { entryOf } from "../src/network/announces.js";
+import { entryOf } from "../src/network/entries.js";
 import { Message } from "../src/network/messages.js";
 import { Offers } from "../src/network/offers.js";
 import type { Peer } from "../src/network/peer.js";

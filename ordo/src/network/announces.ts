@@ -7,17 +7,16 @@ import {
   noteHashes,
   shortId,
   type Body,
-  type Hash,
   type Header,
   type Transaction,
 } from "../core/codec/block.js";
 import { byteLength } from "../core/codec/scale.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
-import { hashInto } from "../core/crypto.js";
 import type { Node } from "../node/node.js";
 import { Recent } from "../core/recent.js";
 import { sample } from "./addresses.js";
-import { frame, type Frames } from "./link.js";
+import { announcement, entryOf, shortEntries } from "./entries.js";
+import { frame, inFrames, type Frames } from "./link.js";
 import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
@@ -28,17 +27,6 @@ const REMEMBERED_ANNOUNCES = 16;
 const AUTHOR_PEERS = 16;
 /** Of whole transactions, for a peer that is not near. A near one can ask for what it lacks (N16). */
 const WHOLE_BYTES = 2 ** 15;
-
-const checkInput = Buffer.alloc(64);
-const checkOutput = Buffer.alloc(32);
-
-/** A short id, and then its check. */
-export function entryOf(block: Hash, transaction: Hash): string {
-  checkInput.write(block.slice(2), "hex");
-  checkInput.write(transaction.slice(2), 32, "hex");
-  hashInto(checkOutput, 0, 32, checkInput, 0, 64);
-  return shortId(transaction) + checkOutput.toString("hex", 0, 2);
-}
 
 export class Announces {
   /** For the last blocks that this node announced: the announcement with entries that suits a peer. */
@@ -75,30 +63,31 @@ export class Announces {
 
   /** Each form is made only once a peer needs it. */
   private withEntries(header: Header, body: Body): (peer: Peer) => Frames {
-    let [ids, near, far]: [string[]?, Frames?, Frames?] = [];
+    let [short, near, far]: [Buffer?, Frames?, Frames?] = [];
     return ({ isNear }) => {
-      ids ??= hashesOf(body).map((hash) => entryOf(header.hash, hash));
-      if (isNear) return (near ??= this.compact(header, ids));
-      return (far ??= this.compact(header, this.withNewestWhole(ids, body)));
+      short ??= shortEntries(header.hash, hashesOf(body));
+      if (isNear) return (near ??= this.compact(header, short, []));
+      return (far ??= this.compact(header, short, this.newestOf(body)));
     };
   }
 
-  private withNewestWhole(ids: string[], body: Body): (string | Transaction)[] {
-    const entries: (string | Transaction)[] = [...ids];
+  /** Those that a far peer gets whole, with their indices. */
+  private newestOf(body: Body): [number, Transaction][] {
     const now = performance.now();
     const ages = hashesOf(body).map((hash) => this.transactions.ageOf(shortId(hash), now));
     const fresh = [...ages.keys()].filter((it) => ages[it] < this.node.consensus.slots.T / 2);
+    const newest: [number, Transaction][] = [];
     let leftBytes = WHOLE_BYTES;
     for (const index of fresh.sort((a, b) => ages[a] - ages[b])) {
       if (body[index].length > leftBytes) continue;
       leftBytes -= body[index].length;
-      entries[index] = body[index];
+      newest.push([index, body[index]]);
     }
-    return entries;
+    return newest.sort(([a], [b]) => a - b);
   }
 
-  compact(header: Header, entries: (string | Transaction)[]): Frames {
-    return frame({ type: "announce", header, entries });
+  compact(header: Header, short: Buffer, whole: [number, Transaction][]): Frames {
+    return inFrames(announcement(header, short, whole));
   }
 
   takeWant(peer: Peer, { block }: Message<"wantEntries">): void {

@@ -4,7 +4,7 @@ import { hashesOf, shortId, type Hash, type Transaction } from "../../src/core/c
 import { EMPTY } from "../../src/core/codec/scale.js";
 import type { Justification } from "../../src/core/codec/votes.js";
 import { Slots } from "../../src/core/consensus/slots.js";
-import { entryOf } from "../../src/network/announces.js";
+import { entryOf } from "../../src/network/entries.js";
 import { frame } from "../../src/network/link.js";
 import { EVERYONE, toBitmap } from "../../src/network/members.js";
 import type { Message } from "../../src/network/messages.js";
