@@ -2,6 +2,7 @@ package kestrel.transport;
 
 import static java.util.Objects.requireNonNull;
 
+import kestrel.protocol.wire.Announce;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -122,6 +123,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> implement
     outbox.add(message, bytes, whenGone);
     if (outbox.bytes() > MAX_UNSENT_BYTES) {
       close("it does not read what it is sent");
+    } else if (message instanceof Announce) {
+      // Or the first peer would wait until every other's entries had been encoded.
+      pump();
     } else if (!isPumpDue) {
       // Behind the sends that are already queued, so that they share a TLS record and a packet.
       isPumpDue = true;

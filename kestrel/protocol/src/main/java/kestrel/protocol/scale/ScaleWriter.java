@@ -2,6 +2,9 @@ package kestrel.protocol.scale;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes SCALE (E1). A number that does not fit its field is a bug, and throws. */
 public final class ScaleWriter {
+  private static final VarHandle LONG =
+ MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private byte[] buffer;
   private int length;
 
@@ -47,7 +53,9 @@ public final class ScaleWriter {
   }
 
   public ScaleWriter u64(long value) {
-    return littleEndian(value, 8);
+    int start = reserve(Long.BYTES);
+    LONG.set(buffer, start, value);
+    return this;
   }
 
   public ScaleWriter bool(boolean value) {
@@ -132,7 +140,7 @@ public final class ScaleWriter {
   }
 
   private ScaleWriter littleEndian(long value, int width) {
-    if (width < 8 && value >>> (8 * width) != 0) {
+    if (value >>> (8 * width) != 0) {
       throw new IllegalArgumentException(value + " does not fit in " + width + " bytes");
     }
     int start = reserve(width);
