@@ -2,7 +2,6 @@ package kestrel.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import kestrel.protocol.wire.Announce;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import kestrel.engine.api.Event;
 import kestrel.protocol.Setback;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.AwaitedAnswers;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;

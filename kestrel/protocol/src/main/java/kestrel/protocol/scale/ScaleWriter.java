@@ -2,9 +2,9 @@ package kestrel.protocol.scale;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes SCALE (E1). A number that does not fit its field is a bug, and throws. */
 public final class ScaleWriter {
   private static final VarHandle LONG =
- MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] buffer;
   private int length;
