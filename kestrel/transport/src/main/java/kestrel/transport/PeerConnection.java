@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import kestrel.engine.api.Event;
 import kestrel.protocol.Setback;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.AwaitedAnswers;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
@@ -122,6 +123,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<byte[]> implement
     outbox.add(message, bytes, whenGone);
     if (outbox.bytes() > MAX_UNSENT_BYTES) {
       close("it does not read what it is sent");
+    } else if (message instanceof Announce) {
+      // Or the first peer would wait until every other's entries had been encoded.
+      pump();
     } else if (!isPumpDue) {
       // Behind the sends that are already queued, so that they share a TLS record and a packet.
       isPumpDue = true;
