@@ -84,6 +84,11 @@ We took it because on a host that is half as fast the node's thread is what fill
 Ids that are asked for together share one inquiry, a repeated id is not turned into text again, and offers enter the peers' queues in batches. **That showed no gain** in the second table, where it came together with pings and with sorting a block's entries by age.
 The emulated peers are all near, so the bench cannot show what asking near peers gains.
 
+## A block's hop
+
+Making the entries of 1,200 transactions as text, and encoding that, took 2.1 ms at each hop. As bytes it takes 0.8 (CPU time, on a crowded machine).
+Passing on the entries that came would take none, but Ordo does not look at their checks once the root is right, so a stranger could have it spread wrong ones.
+
 ## What stands in the way
 
 The aim for the node's thread is 0.27 cores at 4,000 a second, and the floor by the first table about 0.13. It takes 0.47.
