@@ -32,7 +32,11 @@ export function entryOf(block: Hash, transaction: Hash): string {
 }
 
 /** The message's bytes. `whole` gives some transactions in the place of theirs, by ascending index. */
-export function announcement(header: Header, short: Buffer, whole: [number, Transaction][]): Buffer {
+export function announcement(
+  header: Header,
+  short: Buffer,
+  whole: [number, Transaction][],
+): Buffer {
   const upToCount = encode(Message, { type: "announce", header, entries: [] }).subarray(0, -1);
   const parts = [upToCount, encode(compact, short.length / SHORT_BYTES)];
   let at = 0;

@@ -27,7 +27,10 @@ export function frame(message: Message): Frames {
   return inFrames(encode(Message, message));
 }
 
-export function inFrames(bytes: Buffer, lane = laneOf(bytes[0]) ?? Number(bytes.length > 4 * FRAME_BYTES)): Frames {
+export function inFrames(
+  bytes: Buffer,
+  lane = laneOf(bytes[0]) ?? Number(bytes.length > 4 * FRAME_BYTES),
+): Frames {
   const frames = [];
   for (let start = 0; start < bytes.length; start += FRAME_BYTES) {
     const part = bytes.subarray(start, start + FRAME_BYTES);
