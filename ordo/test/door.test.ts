@@ -70,7 +70,7 @@ test("a flood is refused unvalidated at 6,144, and is then held to 2,048 for 2U"
 });
 
 test("a held address gets what the network carries in a slot, half a T and the delay", async (context) => {
-  const { flood, pool, send, submit, fresh, include, finalize } = start(context);
+  const { flood, pool, send, submit, fresh, include, finalize, wait } = start(context);
   // It waits behind a gap, so that its address is not new.
   assert.ok(send("old 9"));
   for (let block = 0; block < 8; block++) {
@@ -86,7 +86,15 @@ test("a held address gets what the network carries in a slot, half a T and the d
   assert.equal(flood(1), 0);
   // They go with no block, so the pace stays at 3,000.
   for (const text of others.slice(1500)) pool["drop"](pool.entry(hashOf(transaction(text)))!);
+  wait(1000);
   assert.equal(flood(5000), 3750 - 100);
+
+  // The room of the next block is given out over 400 ms.
+  const body = [...pool.ready()].slice(0, 1500).map(String);
+  await include(body);
+  await finalize(body);
+  const passed = [0, 200, 200, 200].map((millis) => (wait(millis), flood(2000)));
+  assert.deepEqual(passed, [0, 750, 750, 0]);
 });
 
 test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", async (context) => {

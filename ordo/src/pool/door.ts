@@ -25,6 +25,10 @@ const SHORT_RUN_PLACES = 8192;
 /** An address that is new, or overtakes the backlog, needs no pace to have so many waiting. */
 const NEW_RUN = 1024;
 const [PACE_UNITS, BEST_PACE_UNITS, HELD_UNITS, TOLERATED_UNITS] = [4, 8, 2, 3];
+/** A shorter memory would take an overload's own delays for the network's. */
+const DELAY_UNITS = 128;
+/** What is withheld falls by so many milliseconds in each. */
+const RELEASE_RATE = 5 / 4;
 const TIPS_COMPARED = 63;
 const REMEMBERED_ADDRESSES = 4096;
 
@@ -38,7 +42,6 @@ interface Finalized {
   readonly count: number;
   /** How many of them were waiting for each address. */
   readonly byAddress: Map<string, number>;
-  readonly delayMillis: number;
   /** In a millisecond. */
   pace: number;
 }
@@ -56,7 +59,11 @@ export class Door {
   private unfinalizedCount = 0;
   /** Those of the last `BEST_PACE_UNITS`, oldest first. */
   private recent: Finalized[] = [];
-  private best = { pace: 0, delayMillis: 0 };
+  private bestPace = 0;
+  /** Those of the last `DELAY_UNITS` that no later one undercuts, oldest first. */
+  private delays: { slot: number; millis: number }[] = [];
+  /** A finalized block's room is given out evenly until then, or one burst would fill it. */
+  private releasedMillis = 0;
   /** With when it came, if the network was busy then. */
   private readonly sources = new WeakMap<Kept, { address: string; busyMillis: number }>();
   private readonly waiting = new Map<string, number>();
@@ -140,16 +147,25 @@ export class Door {
     late.rate = 0;
   }
 
-  private spanMillis(isHeld: boolean): number {
+  /** For which a payment is in the backlog, if it need not queue. */
+  private get passageMillis(): number {
     const { millis, T, U } = this.node.consensus.slots;
-    const delayMillis = Math.min(Math.max(this.best.delayMillis, T), 2 * U);
-    return Math.max(millis + T / 2 + delayMillis, isHeld ? 0 : TOLERATED_UNITS * U);
+    return millis + T / 2 + Math.min(Math.max(this.delays.at(0)?.millis ?? 0, T), 2 * U);
+  }
+
+  private get withheldMillis(): number {
+    return RELEASE_RATE * Math.max(this.releasedMillis - performance.now(), 0);
+  }
+
+  private spanMillis(isHeld: boolean): number {
+    if (isHeld) return this.passageMillis - this.withheldMillis;
+    return Math.max(this.passageMillis, TOLERATED_UNITS * this.node.consensus.slots.U);
   }
 
   private isBusyFor(isHeld: boolean): boolean {
     const backlog = this.node.pool.readyCount + this.unfinalizedCount;
     const floor = isHeld ? LEAST_BACKLOG : TOLERATED_BACKLOG;
-    return backlog >= Math.max(floor, this.best.pace * this.spanMillis(isHeld));
+    return backlog >= Math.max(floor, this.bestPace * this.spanMillis(isHeld));
   }
 
   private isWithin(units: number, times: Times, address: string): boolean {
@@ -207,16 +223,22 @@ export class Door {
     const { slots } = this.node.consensus;
     const now = this.node.now();
     for (const header of headers) {
-      const [count, delayMillis] = [this.forget(header.hash), now - slots.start(header.slot)];
-      const block = { header, count, delayMillis, byAddress: new Map(), pace: 0 };
+      const block = { header, count: this.forget(header.hash), byAddress: new Map(), pace: 0 };
       this.recent.push(block);
       this.recent = this.within(BEST_PACE_UNITS);
       block.pace = this.paceOf((it) => it.count);
+      this.bestPace = Math.max(...this.recent.map(({ pace }) => pace));
+      this.noteDelay(header.slot, now - slots.start(header.slot));
+      const addedMillis = block.count && block.count / this.bestPace;
+      const withheldMillis = Math.min(this.withheldMillis + addedMillis, this.passageMillis);
+      this.releasedMillis = performance.now() + withheldMillis / RELEASE_RATE;
     }
-    this.best = {
-      pace: Math.max(...this.recent.map(({ pace }) => pace)),
-      delayMillis: Math.min(...this.recent.map(({ delayMillis }) => delayMillis)),
-    };
+  }
+
+  private noteDelay(slot: number, millis: number): void {
+    const before = slot - this.node.consensus.slots.inSlots(DELAY_UNITS);
+    this.delays = this.delays.filter((it) => it.slot > before && it.millis < millis);
+    this.delays.push({ slot, millis });
   }
 
   /** The finalized blocks of so many U that end with F's slot. */
@@ -235,7 +257,7 @@ export class Door {
     const source = this.sources.get(kept);
     if (!source) return;
     const { address, busyMillis } = source;
-    if (finalIn && performance.now() <= busyMillis + this.spanMillis(true))
+    if (finalIn && performance.now() <= busyMillis + this.passageMillis)
       noteNow(this.overtakings, address);
     const waiting = this.waiting.get(address)! - 1;
     if (waiting > 0) this.waiting.set(address, waiting);
