@@ -3,7 +3,7 @@
  * in common. This file is the encoding of one node (T2, T3), which is read where it lies.
  */
 
-import { copyBytes, read24 } from "../bytes.js";
+import { read24 } from "../bytes.js";
 import { blake2b } from "../crypto.js";
 import { countShared, type Partial } from "./nibbles.js";
 
@@ -44,6 +44,8 @@ const BITS_IN_BYTE = new Uint8Array(256).map((_, byte) => byte.toString(2).split
 export function countBits(bitmap: number): number {
   return BITS_IN_BYTE[bitmap & 255] + BITS_IN_BYTE[bitmap >> 8];
 }
+
+export const lowestBit = (bitmap: number) => 31 - Math.clz32(bitmap & -bitmap);
 
 /** A key that a block uses. `value` is what the block last wrote to it, with null for a clear. */
 export interface Cell {
@@ -152,18 +154,16 @@ export class Node implements Partial {
     return read24(this.source, at) + read24(this.source, at + 3) * 2 ** 24;
   }
 
-  /** Those of the children from one index until another. */
-  copyAddresses(target: Buffer, at: number, first: number, until: number): void {
-    const from = ADDRESS_BYTES * first;
-    const to = ADDRESS_BYTES * until;
-    if (this.address) copyBytes(this.source, this.end + from, this.end + to, target, at);
-    else target.fill(NO_ADDRESS, at, at + to - from);
+  /** No child is written in place. */
+  get hasOnlyHashes(): boolean {
+    return this.end - this.childrenAt === (1 + HASH_BYTES) * countBits(this.bitmap);
   }
 
   /** Where the reference begins, with its length. */
   referenceAt(index: number): number {
-    const areHashes = this.end - this.childrenAt === (1 + HASH_BYTES) * countBits(this.bitmap);
-    return areHashes ? this.childrenAt + (1 + HASH_BYTES) * index : this.skipReferences(index);
+    return this.hasOnlyHashes
+      ? this.childrenAt + (1 + HASH_BYTES) * index
+      : this.skipReferences(index);
   }
 
   reference(index: number): Binary {

@@ -5,7 +5,7 @@
  */
 
 import { crc32 } from "node:zlib";
-import { copyBytes, read24, write24 } from "../bytes.js";
+import { read24, write24 } from "../bytes.js";
 import { Node, type Address } from "./node.js";
 
 /** An entry that is larger has a page to itself. */
@@ -49,28 +49,37 @@ export function isIntact(page: Buffer, number: number): boolean {
 
 export class PageWriter {
   private readonly written = new Map<number, Buffer>();
-  private slab = Buffer.alloc(0);
-  private page: Buffer = this.slab;
+  private slab: Buffer = Buffer.alloc(0);
+  page = this.slab;
   private number = 0;
   private length = 0;
 
   constructor(private readonly pages: Pages) {}
 
-  /** Takes the first `bytes` of the source, of which the first `entryBytes` are the entry. */
-  add(source: Buffer, entryBytes: number, bytes = entryBytes): Address {
-    const needed = LENGTH_BYTES + bytes + CHECKSUM_BYTES;
-    if (this.length + needed > this.page.length) {
+  /** Gives where in `page` the next entry is to be written, with what follows it. */
+  reserve(mostBytes: number): number {
+    const needed = LENGTH_BYTES + mostBytes + CHECKSUM_BYTES;
+    if (this.length + needed > Math.min(this.page.length, PAGE_BYTES)) {
       this.close();
       this.page = needed > PAGE_BYTES ? Buffer.allocUnsafeSlow(needed) : this.cutPage();
       this.number = this.pages.newPage();
       this.length = 0;
     }
+    return this.length + LENGTH_BYTES;
+  }
+
+  /** That entry ends at `entryEnd`, and what follows it at `end`. */
+  commit(entryEnd: number, end: number): Address {
     const offset = this.length;
-    write24(this.page, offset, entryBytes);
-    if (bytes === source.length) this.page.set(source, offset + LENGTH_BYTES);
-    else copyBytes(source, 0, bytes, this.page, offset + LENGTH_BYTES);
-    this.length += LENGTH_BYTES + bytes;
+    write24(this.page, offset, entryEnd - offset - LENGTH_BYTES);
+    this.length = end;
     return this.number * OFFSETS + offset;
+  }
+
+  add(entry: Buffer): Address {
+    const start = this.reserve(entry.length);
+    this.page.set(entry, start);
+    return this.commit(start + entry.length, start + entry.length);
   }
 
   private cutPage(): Buffer {
