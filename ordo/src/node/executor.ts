@@ -2,7 +2,7 @@
 
 import type { Draft, Verdict } from "../core/execution/execution.js";
 import { drawMessages, drawOf } from "../core/execution/stake.js";
-import { ZERO_HASH, type Draw, type Header } from "../core/codec/block.js";
+import { type Draw, type Header } from "../core/codec/block.js";
 import type { Duty } from "../core/consensus/consensus.js";
 import { isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
 import type { TreeBlock } from "../core/consensus/tree-block.js";
@@ -21,8 +21,6 @@ const [SHEDDING_UNITS, SHRINKING_UNITS] = [2, 6];
 const SEARCHED_PER_JOB = 256;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
-/** V8 compiles only what has run, so a first block takes four times as long as a later one. */
-const [WARM_TRANSACTIONS, WARMING_TRANSACTIONS] = [4000, 400];
 
 type Host = Core & {
   blocks: Blocks;
@@ -46,8 +44,6 @@ export class Executor {
   private lateSince?: number;
   /** Since it last found that no more valid blocks have to be dropped. */
   private jobsSinceSearch = Infinity;
-  /** How many transactions it has run, and when it may next do so only to warm up. */
-  private readonly warmth = { transactions: 0, atMillis: 0 };
   private readonly draws = new WeakMap<Duty, Draw | undefined>();
   built?: { draft: Draft; startMillis: number; endMillis: number };
 
@@ -83,9 +79,8 @@ export class Executor {
 
   private useSpareTime(): void {
     const { consensus, tree } = this.node;
-    if (this.isWarmingDue) this.run(this.warmUp());
     // Some of this work is for nothing, and only a validator's wait delays others.
-    else if (consensus.signers.length > 0 && !this.isBlockOnItsWay) {
+    if (consensus.signers.length > 0 && !this.isBlockOnItsWay) {
       void (this.rehearsal ??= new Rehearsal(this.node)).goOn(tree.head.header);
     }
   }
@@ -100,41 +95,6 @@ export class Executor {
       millisIntoSlot > flightMillis / 8 &&
       millisIntoSlot < flightMillis
     );
-  }
-
-  private get isWarmingDue(): boolean {
-    const { clock, slots } = this.node.consensus;
-    return (
-      this.warmth.transactions < WARM_TRANSACTIONS &&
-      performance.now() > this.warmth.atMillis &&
-      this.node.pool.arrivals.isIdle &&
-      this.node.pool.entries.size >= WARMING_TRANSACTIONS / 2 &&
-      // It must be over before the next block comes.
-      clock.millisIntoSlot < slots.millis - slots.T
-    );
-  }
-
-  /** Builds a block, and throws it away. */
-  private async warmUp(): Promise<void> {
-    const { chain, pool, tree } = this.node;
-    const startMillis = performance.now();
-    const parent = tree.head.header;
-    const draw = parent.seed && { secret: ZERO_HASH, commitment: ZERO_HASH };
-    const order = {
-      parent,
-      slot: parent.slot + 1,
-      rank: 0,
-      author: tree.head.nextAuthors[0],
-      draw,
-    };
-    const candidates = pool.select(WARMING_TRANSACTIONS).next();
-    await chain.build(
-      order,
-      candidates.map(({ transaction }) => transaction),
-    );
-    this.warmth.transactions += WARMING_TRANSACTIONS;
-    // The pool gives way meanwhile, and on a crowded machine it must not fall behind.
-    this.warmth.atMillis = startMillis + 3 * (performance.now() - startMillis);
   }
 
   /** Ahead of the rules, or while they wait for the disk. Building and dropping wait for them. */
@@ -287,7 +247,6 @@ export class Executor {
     const { blocks, store, tree, pool, peers } = this.node;
     blocks.note(header.hash, "imported");
     const transactions = store.body(header.hash)!.length;
-    this.warmth.transactions += transactions;
     report(
       `${verb} ${describe(header)}, slot ${header.slot} rank ${header.rank}, ` +
         `${transactions} transactions in ${millis} ms; ` +
