@@ -65,6 +65,7 @@ export class Machine {
   constructor(
     private readonly module: Module,
     compiled: WebAssembly.Module,
+    private readonly storeReach: number,
     private readonly hostFunctions: HostFunctions,
   ) {
     this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
@@ -95,9 +96,10 @@ export class Machine {
   }
 
   reset(): void {
-    this.bytes.fill(0);
+    // The host writes only what it has allocated.
+    const usedBytes = Math.max((this.controls.reset() >>> 0) + this.storeReach, this.top);
+    Uint8Array.prototype.fill.call(this.bytes, 0, 0, usedBytes);
     for (const { offset, bytes } of this.module.data) this.bytes.set(bytes, offset);
-    this.controls.reset();
     this.top = this.module.heapBase!;
   }
 
