@@ -21,9 +21,8 @@ export const enum Op {
   End = 0x0b, Br, BrIf, BrTable, Return, Call, CallIndirect,
   Drop = 0x1a, Select,
   LocalGet = 0x20, LocalSet, LocalTee, GlobalGet, GlobalSet,
-  I32Store = 0x36, I64Store, I32Store8 = 0x3a, I32Store16, I64Store8, I64Store16, I64Store32,
-  MemorySize, MemoryGrow, I32Const, I64Const,
-  I32GtU = 0x4b, I64LtS = 0x53, I32Add = 0x6a, I32Or = 0x72, I64Sub = 0x7d,
+  MemorySize = 0x3f, MemoryGrow, I32Const, I64Const,
+  I32GtU = 0x4b, I64LtS = 0x53, I32Add = 0x6a, I64Sub = 0x7d,
   I64TruncF64S = 0xb0, F64ConvertI64S = 0xb9,
 }
 

@@ -65,7 +65,6 @@ export class Machine {
   constructor(
     private readonly module: Module,
     compiled: WebAssembly.Module,
-    private readonly storeReach: number,
     private readonly hostFunctions: HostFunctions,
   ) {
     this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
@@ -96,10 +95,9 @@ export class Machine {
   }
 
   reset(): void {
-    // The host writes only what it has allocated.
-    const usedBytes = Math.max((this.controls.reset() >>> 0) + this.storeReach, this.top);
-    Uint8Array.prototype.fill.call(this.bytes, 0, 0, usedBytes);
+    this.bytes.fill(0);
     for (const { offset, bytes } of this.module.data) this.bytes.set(bytes, offset);
+    this.controls.reset();
     this.top = this.module.heapBase!;
   }
 

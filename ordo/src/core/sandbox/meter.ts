@@ -1,5 +1,5 @@
 /**
- * Writes a valid program out again with fuel (P9) and frames (P10) counted in added globals.
+ * Writes a valid program out again with fuel (P9) and frames (P10) counted in two added globals.
  * The program was checked before anything was added, so it cannot name the additions.
  *
  * All aborts are one outcome (P8), so fuel may go below zero for a while. It is tested only where
@@ -16,8 +16,8 @@ export const stack = { limit: 16_384 };
 
 /** The added exports. Entries are exported under their index in the original module. */
 export interface Controls {
-  /** Gives every global its first value. Returns a bound on the addresses, less their offsets, stored to since. */
-  reset(): number;
+  /** Gives every global its first value. */
+  reset(): void;
   fuelLeft(): number;
   setFuelLeft(fuel: number): void;
   [entry: number]: (address: number, length: number) => bigint;
@@ -35,11 +35,6 @@ export class Meter {
   /** The index of the sum of the active frames, which a function sets before each of its calls. */
   private readonly frames: number[];
 
-  /** The index of all the addresses that were stored to, joined by `or`. */
-  private readonly stored: number[];
-  /** How far past its address a store can reach, once the program is written. */
-  storeReach = 0;
-
   /** The functions whose bodies become calls of extensions, which are imported after `grow` (H7). */
   private readonly stubs: number[];
 
@@ -47,7 +42,6 @@ export class Meter {
     this.stubs = [...module.stubs.keys()];
     this.fuel = leb(module.globals.length);
     this.frames = leb(module.globals.length + 1);
-    this.stored = leb(module.globals.length + 2);
   }
 
   /** The result imports `env.grow` in place of `memory.grow`, and has no data segments. */
@@ -78,7 +72,6 @@ export class Meter {
         ...module.globals.map((it) => [it.type, Number(it.mutable), ...it.initializer, Op.End]),
         [I64, 1, Op.I64Const, 0, Op.End],
         [I32, 1, Op.I32Const, 0, Op.End],
-        [I32, 1, Op.I32Const, 0, Op.End],
       ],
       [Section.Export]: [
         ...[...new Set(module.entries.values())].map((index) => exportOf(String(index), index)),
@@ -102,11 +95,10 @@ export class Meter {
       mutable ? [...initializer, Op.GlobalSet, ...leb(index)] : [],
     );
     reset.push(Op.I32Const, 0, Op.GlobalSet, ...this.frames);
-    reset.push(Op.GlobalGet, ...this.stored, Op.I32Const, 0, Op.GlobalSet, ...this.stored);
     const getFuel = [Op.GlobalGet, ...this.fuel, Op.F64ConvertI64S];
     const setFuel = [Op.LocalGet, 0, Op.I64TruncF64S, Op.GlobalSet, ...this.fuel];
     return [
-      { name: "reset", type: functionType([], I32), code: reset },
+      { name: "reset", type: functionType([]), code: reset },
       { name: "fuelLeft", type: functionType([], F64), code: getFuel },
       { name: "setFuelLeft", type: functionType([F64]), code: setFuel },
     ];
@@ -120,8 +112,7 @@ export class Meter {
   private meterBody({ size, locals, instructions }: FunctionBody, index: number): number[] {
     const params = this.module.functions[index].params.length;
     const ownFrames = leb(locals.length);
-    // Besides that one, a store needs a place for its address, and one for either type of value.
-    const code = list([...locals.slice(params), I32, I32, I32, I64].map((type) => [1, type]));
+    const code = list([...locals.slice(params), I32].map((type) => [1, type]));
     const frame = 32 + locals.length + Math.floor(size / 8);
     code.push(Op.GlobalGet, ...this.frames, Op.I32Const, ...leb(frame), Op.I32Add);
     code.push(Op.LocalTee, ...ownFrames, Op.I32Const, ...leb(stack.limit), Op.I32GtU, ...TRAP_IF);
@@ -134,7 +125,7 @@ export class Meter {
     }
     for (const instruction of withFewestLoops(instructions)) {
       run.fuel += instruction.fuel;
-      run.code.push(...this.rewrite(instruction, locals.length));
+      run.code.push(...this.rewrite(instruction, ownFrames));
       if (!endsRun(instruction.opcode)) continue;
       code.push(...this.charge(run.fuel, run.tested), ...run.code);
       run = { fuel: 0, tested: instruction.opcode === Op.Loop, code: [] };
@@ -149,40 +140,11 @@ export class Meter {
     return [...(fuel > 0 ? subtract : []), ...(tested ? test : [])];
   }
 
-  private rewrite({ opcode, bytes }: Instruction, locals: number): Iterable<number> {
-    if (opcode >= Op.I32Store && opcode <= Op.I64Store32) return this.notedStore(bytes, locals);
+  private rewrite({ opcode, bytes }: Instruction, ownFrames: number[]): Iterable<number> {
     if (opcode === Op.MemoryGrow) return [Op.Call, ...leb(this.module.imports.length)];
     if (opcode !== Op.Call && opcode !== Op.CallIndirect) return bytes;
     const call =
       opcode === Op.Call ? [opcode, ...this.moved(new WasmReader(bytes, 1).u32())] : bytes;
-    return [Op.LocalGet, ...leb(locals), Op.GlobalSet, ...this.frames, ...call];
-  }
-
-  /** A call uses a small part of its memory, and only that has to be cleared for the next. */
-  private notedStore(bytes: Buffer, locals: number): number[] {
-    const reader = new WasmReader(bytes, 1);
-    const [, offset] = [reader.u32(), reader.u32()];
-    this.storeReach = Math.max(this.storeReach, offset + 8);
-    const isWide = bytes[0] === Op.I64Store || bytes[0] >= Op.I64Store8;
-    const [address, value] = [leb(locals + 1), leb(locals + (isWide ? 3 : 2))];
-    const note = [
-      Op.LocalGet,
-      ...address,
-      Op.GlobalGet,
-      ...this.stored,
-      Op.I32Or,
-      Op.GlobalSet,
-      ...this.stored,
-    ];
-    return [
-      Op.LocalSet,
-      ...value,
-      Op.LocalTee,
-      ...address,
-      ...note,
-      Op.LocalGet,
-      ...value,
-      ...bytes,
-    ];
+    return [Op.LocalGet, ...ownFrames, Op.GlobalSet, ...this.frames, ...call];
   }
 }

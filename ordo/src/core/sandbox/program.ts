@@ -25,7 +25,6 @@ export class Program {
   readonly id: string;
   readonly module: Module;
   private readonly compiled: WebAssembly.Module;
-  private readonly storeReach: number;
   private machine: Machine | undefined;
 
   /** Throws unless the code is a valid program. */
@@ -47,20 +46,13 @@ export class Program {
   private constructor(code: Buffer) {
     this.id = digest(code);
     this.module = new Module(code);
-    const meter = new Meter(this.module);
-    this.compiled = new WebAssembly.Module(meter.write());
-    this.storeReach = meter.storeReach;
+    this.compiled = new WebAssembly.Module(new Meter(this.module).write());
   }
 
   call(call: Call): Outcome {
     const entry = this.module.entries.get(call.entry);
     if (entry === undefined) throw new Error(`the program has no entry ${call.entry}`);
-    const machine = (this.machine ??= new Machine(
-      this.module,
-      this.compiled,
-      this.storeReach,
-      HOST_FUNCTIONS,
-    ));
+    const machine = (this.machine ??= new Machine(this.module, this.compiled, HOST_FUNCTIONS));
     const checkpoint = call.state.checkpoint();
     try {
       const output = machine.run(call, entry);
