@@ -74,15 +74,15 @@ export class Executor {
       tree.isBetter(next.header, tree.head.header);
     if (mayBuild && !isNewHead) this.run(this.build(duty));
     else if (next) this.run(this.import(next));
-    else this.useSpareTime();
+    else this.rehearse();
   }
 
-  private useSpareTime(): void {
-    const { consensus, tree } = this.node;
-    // Some of this work is for nothing, and only a validator's wait delays others.
-    if (consensus.signers.length > 0 && !this.isBlockOnItsWay) {
-      void (this.rehearsal ??= new Rehearsal(this.node)).goOn(tree.head.header);
-    }
+  /** Some of this work is for nothing, and only a validator's wait delays others. */
+  private rehearse(): void {
+    const { consensus, told, tree } = this.node;
+    // Until the pool has been told of the head, it holds what that block does.
+    if (consensus.signers.length === 0 || told.head !== tree.head.header) return;
+    void (this.rehearsal ??= new Rehearsal(this.node)).goOn(told.head, this.isBlockOnItsWay);
   }
 
   /** What is pooled from now on is too late for it. */
@@ -104,6 +104,7 @@ export class Executor {
     if (this.job || consensus.diverged || isBuildDue) return;
     const next = nextToExecute(consensus, this.ready);
     if (next) this.run(this.import(next));
+    else this.rehearse();
   }
 
   /** Gets the draw (X12). That is no job, since a signer may be slow to answer. */

@@ -27,8 +27,9 @@ export class Rehearsal {
   }
 
   /** It is no job of the executor's, since the thread drops it for any other. */
-  async goOn(head: Header): Promise<void> {
-    const transactions = this.isRunning ? [] : this.next(head);
+  async goOn(head: Header, areNewcomersLate = false): Promise<void> {
+    if (this.isRunning || (areNewcomersLate && head === this.parent)) return;
+    const transactions = this.next(head);
     if (transactions.length === 0) return;
     this.places -= transactions.length;
     this.isRunning = true;
