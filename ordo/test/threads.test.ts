@@ -70,6 +70,28 @@ test("a block is executed however long the node's own thread is held up", async 
   assert.equal((await verdict).verdict, "valid");
 });
 
+test("a second thread validates only while the first is behind", async (context) => {
+  const { store, chain, pay } = await start(context);
+  const threads = chain["validating"];
+  if (threads.length === 1) threads.push(new Chain(store)["validating"][0]);
+  async function jobsOf(isBehind: boolean): Promise<number[]> {
+    const answers = [0, 1].map((it) => chain.validateAll(store.genesis, [pay(it)], isBehind));
+    const counts = threads.map(({ jobCount }) => jobCount);
+    const nonces = (await Promise.all(answers)).map(
+      ([{ answer }]) => "nonce" in answer && answer.nonce,
+    );
+    assert.deepEqual(nonces, [0, 1]);
+    return counts;
+  }
+  assert.deepEqual(
+    [await jobsOf(false), await jobsOf(true)],
+    [
+      [2, 0],
+      [1, 1],
+    ],
+  );
+});
+
 test("a thread that dies gives no verdict, on that block or any later", async (context) => {
   const { store, chain, extend } = await start(context);
   const block = await extend(store.genesis, 1000);

@@ -3,6 +3,7 @@
  * the pool (X7) on another. Only single calls and witnesses run on the caller's.
  */
 
+import { availableParallelism } from "node:os";
 import { Body, type Block, type Draw, type Header, type Key } from "../core/codec/block.js";
 import type { Transaction, Witness } from "../core/codec/block.js";
 import { byteLength, encode, fromHex, toHex, tryDecode, u64 } from "../core/codec/scale.js";
@@ -27,6 +28,8 @@ export type { Validation } from "../core/execution/validation.js";
 
 /** Of 2 KiB each. A block of 2,000 payments adds about 1,300. */
 const [EXECUTING_PAGES, VALIDATING_PAGES] = [2 ** 16, 2 ** 14];
+/** The node's own thread and the executing one need a core each. */
+const VALIDATING_THREADS = availableParallelism() >= 4 ? 2 : 1;
 
 /** All that a block is built from, apart from its transactions. */
 export type Order = { parent: Header; slot: number; rank: number; author: Key; draw?: Draw };
@@ -52,7 +55,8 @@ export class Chain {
   readonly executing: Thread;
   /** How many calls of imported blocks did not have to run, since they were rehearsed. */
   replays = 0;
-  private readonly validating: Thread;
+  /** The second starts only if the first falls behind. */
+  private readonly validating: Thread[];
   /** What the transactions of recent blocks used. */
   private readonly fuel = new Recent<number>(64);
   private readonly contexts = new Recent<Buffer>(4);
@@ -73,7 +77,9 @@ export class Chain {
     const thread = (cachedPages: number, isHumble: boolean) =>
       new Thread(store, { substitutes: listed, givesReceipts, cachedPages, isHumble });
     this.executing = thread(EXECUTING_PAGES, false);
-    this.validating = thread(VALIDATING_PAGES, true);
+    this.validating = Array.from({ length: VALIDATING_THREADS }, () =>
+      thread(VALIDATING_PAGES, true),
+    );
   }
 
   /** X2.2, for a valid block. */
@@ -129,8 +135,13 @@ export class Chain {
   }
 
   /** Gives each one's answer, and the time that it took. */
-  async validateAll(at: Header, transactions: Body): Promise<{ answer: Answer; millis: number }[]> {
-    const { validating } = this;
+  async validateAll(
+    at: Header,
+    transactions: Body,
+    isBehind = false,
+  ): Promise<{ answer: Answer; millis: number }[]> {
+    const [first, second] = this.validating;
+    const validating = isBehind && second?.jobCount < first.jobCount ? second : first;
     return validating.run(at, "validate", validating.baseOf(at), encode(Body, transactions));
   }
 

@@ -13,6 +13,8 @@ const MAX_BATCHES = 2;
 const [BATCH_COUNT, BATCH_MILLIS] = [128, 8];
 /** One origin's turn is of so many at most, and of only one if two would take longer. */
 const [TURN_COUNT, TURN_MILLIS] = [8, 0.4];
+/** With so many waiting, the two batches may each have a thread. */
+const BEHIND_COUNT = 4 * BATCH_COUNT;
 const REMEMBERED_ORIGINS = 4096;
 
 /** Roughly the bytes that it takes to hold, so that one bound serves for number and size. */
@@ -54,7 +56,11 @@ type Sent = { item: Item; queue: Queue; millis: number };
 
 interface Host {
   head(): Header;
-  validateAll(at: Header, all: Transaction[]): Promise<{ answer: Answer; millis: number }[]>;
+  validateAll(
+    at: Header,
+    all: Transaction[],
+    isBehind: boolean,
+  ): Promise<{ answer: Answer; millis: number }[]>;
   /** For an answer at the head. Gives its priority, if it is pooled. */
   take(hash: Hash, transaction: Transaction, answer: Answer): Priority | void;
 }
@@ -186,7 +192,8 @@ export class Arrivals {
   private async validate(batch: Sent[]): Promise<boolean> {
     const head = this.host.head();
     const transactions = batch.map(({ item }) => item.transaction);
-    const results = await this.host.validateAll(head, transactions).catch(orDropped);
+    const isBehind = this.waiting.size > BEHIND_COUNT;
+    const results = await this.host.validateAll(head, transactions, isBehind).catch(orDropped);
     return new Promise((resolve) => {
       SHARES.pool.run(() => {
         const holds = !!results && head === this.host.head();

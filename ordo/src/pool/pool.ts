@@ -130,7 +130,7 @@ export class Pool extends EventEmitter<{
     super();
     this.arrivals = new Arrivals(capacity, {
       head: () => this.head,
-      validateAll: (at, transactions) => chain.validateAll(at, transactions),
+      validateAll: (...input) => chain.validateAll(...input),
       take: (hash, transaction, answer) => this.take(hash, transaction, answer),
     });
   }

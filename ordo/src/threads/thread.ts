@@ -65,6 +65,10 @@ export class Thread {
     return (this.worker = worker);
   }
 
+  get jobCount(): number {
+    return this.waiting.length;
+  }
+
   baseOf(header: Header): Base {
     return { header: header.bytes, address: this.store.state(header).address };
   }
