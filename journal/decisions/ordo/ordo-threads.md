@@ -23,7 +23,8 @@ They share a counter of pages and a table of valid signatures, and nothing else.
 
 **Costs.** Peak memory was 1.4 GB at 4,000 a second. A start loads the sandbox twice. Bad signatures are no longer remembered.
 Senders whose long runs fail at their second transaction cost an author a round each, so a pool full of them takes up to 16 rounds. An origin that turns from cheap transactions to slow ones gets up to two batches of 128 before it is charged. A first estimate of 0.25 ms for a new origin let it take 80 ms to another's 20, so its first transaction now ends a batch.
-A thread that hangs no longer stops the node's heartbeats. Nothing notices it, and no scenario covers that.
+A thread that hangs does not stop the node's heartbeats. So one that leaves a job unanswered for 30 s, and 30 ns for each unit of a block's fuel, is a local fault. That is 105 s on the presets.
+A shorter wait could end a starved node at each start, on one costly block.
 
 ## What was measured
 
@@ -71,7 +72,9 @@ A profile of the executing thread is flat: the program itself 6%, hashing 11%, s
 - A Kestrel with 599 keys on two cores could not supply an even chain at 4,000 a second. Its blocks held from 0 to 4,000, so those prevote times are not of blocks of 1,200.
 - The test that a block far behind gets half of the node's thread was expected to fail, and went with the slices that it tested. Whether an Ordo with a sixteenth of a core now keeps up was not measured, so [that bug](../../bugs/open/ordo-arrears.md) stays open.
 
-## What is left, in order
+## What was left, in order
+
+[The rehearsal](ordo-rehearsal.md) has what came of 0, 1, 3, 4 and 6, and the second validating thread.
 
 0. [Refusals can fill the thread of an Ordo that serves wallets](../../bugs/fixed/refusals-fill-ordo.md).
 1. **Measure on a quiet machine,** each step alone, on the mesh and the feed. The musts of 130 ms, and of 0.5 cores on the mesh, are not met in any run here.
