@@ -57,7 +57,7 @@ One thread executed the same 120 blocks of the benchmark's mix, with signatures 
 | Change | Before and after, µs a payment |
 |---|---|
 | Keys as bytes, cells in the trie's nodes, and libsodium's binding called directly | 88 and 73, 73 and 63 |
-| Also a trie that is opened along the cells' paths, and next keys that search only new keys | 56 and 43 |
+| Those, a trie that is opened along the cells' paths, and next keys that search only new keys, against the first build | 56 and 43 |
 | Replaying, against the first build | 83 and 41. The rehearsal itself took 52 |
 | Nodes encoded straight into their pages, and most branches copied whole and patched | 30 and 30, 35 and 33, with a profiler on the new one only. The trie's part of a profile fell by a seventh |
 
@@ -81,6 +81,6 @@ It was not built. It applies only to a node whose offers no peer wants, and on t
 
 ## What stands in the way
 
-- **The new trie,** which is two thirds of a replayed import. Half is hashing, at seven calls and fourteen compressions for a payment. It could be rehearsed too, and the block applied as corrections to that state. By arithmetic that takes 15 ms off, and adds a third to the pages that are stored. It was not built, since crowded hosts gain only by less work.
+- **The new trie,** which is two thirds of a replayed import. Two fifths of it is hashing, at seven calls and fourteen compressions for a payment. It could be rehearsed too, and the block applied as corrections to that state. By arithmetic that takes 15 ms off, and adds a third to the pages that are stored. It was not built, since crowded hosts gain only by less work.
 - **A node that is behind gets no rehearsal,** nor does an author whose parent came late. A plain import still takes about 80 µs a payment, and no part of its profile has over a sixth.
-- **A core in all is out of reach.** At 4,000 a second the payments' signatures take 0.26 cores, the votes' 0.11, the executing thread 0.3, the collector and compiler 0.15, and the node's thread and the wire about 0.6.
+- **A core in all is out of reach.** Scaled to 4,000 a second from a profile at 2,400 on the crowded machine, the payments' signatures take 0.26 cores, the votes' 0.11, the executing thread 0.3, the collector and compiler 0.15, and the node's thread and the wire about 0.6.
