@@ -161,6 +161,15 @@ function accept({ lines }: Story, changes: Partial<LineTypes["watch"]> = {}): vo
   lines.watch.push({ ...watch, hash: transactionHash(transaction), ...changes });
 }
 
+/** kestrel-0 refuses as busy the first transaction of the last block. */
+function refuse({ lines }: Story, wait: number, sent = time(2)): Hex {
+  const hash = transactionHash(main[LAST].transactions[0]);
+  const reason = `Not taken: {"reason":"busy","retry_after_millis":${wait}}`;
+  const answer = { updates: [], error: Code.PoolFull, reason };
+  lines.watch.push({ node: "kestrel-0", sent, t: sent + 1, hash, ...answer });
+  return hash;
+}
+
 /** This node accepts a transaction that expires in the partition, and says so once that heals. */
 function expire(story: Story, node = "kestrel-0"): void {
   const [sent, t] = [time(FORK_POINT), time(HEALED, 600)];
@@ -691,6 +700,19 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "an author withholds its secret": (story) =>
       publishDraw(story, { ...slashing.draw!, secret: OTHER }),
   },
+  "busy-refusals": {
+    "a node asks for no wait": (story) => refuse(story, 0),
+    "it asks for an hour": (story) => refuse(story, 3_600_000),
+    "what it refused is finalized, though nobody sent it again": (story) => {
+      const hash = refuse(story, 1);
+      const end = { node: "kestrel-0", sent: time(2), t: time(2, 1), hash, outcome: "refused" };
+      story.lines.transaction = [...story.lines.transaction.filter((l) => l.hash !== hash), end];
+    },
+    "it refuses what it has accepted": (story) => {
+      accept(story, { transaction: main[LAST].transactions[0] });
+      refuse(story, 1, time(2, 20));
+    },
+  },
   "accepted-is-kept": {
     "a transaction is lost with its watch": (story) => accept(story),
     "it is lost with a chain database": (story) => {
@@ -914,15 +936,16 @@ test("true histories pass, and between them give every check evidence", () => {
     giveSoundPartner(story);
     plant(story, "ordo-3");
   };
-  const reports = [check(() => {}), check((story) => story.diverge()), check(pairWithABug)];
+  const reports = [check(() => {}), check((story) => story.diverge()), check(pairWithABug), check((story) => refuse(story, 1))];
   reports.forEach((report) => assert.ok(report.passed, describeReport(report)));
   const untested = reports.map(({ checks }) =>
     checks.filter(({ verdict }) => verdict !== "held").map(({ name }) => name),
   );
   assert.deepEqual(untested, [
+    ["divergence-stops-the-node", "pairs-sign-nothing-invalid", "busy-refusals"],
+    ["pairs-sign-nothing-invalid", "busy-refusals"],
+    ["divergence-stops-the-node", "busy-refusals"],
     ["divergence-stops-the-node", "pairs-sign-nothing-invalid"],
-    ["pairs-sign-nothing-invalid"],
-    ["divergence-stops-the-node"],
   ]);
 
   const detailsOf = (name: string) => reports[0].checks.find((one) => one.name === name)!.details;
@@ -950,6 +973,7 @@ test("a check with nothing to judge does not say that it held", () => {
       "kept-justifications",
       "accepted-is-kept",
       "pairs-sign-nothing-invalid",
+      "busy-refusals",
     ],
   );
 });

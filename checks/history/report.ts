@@ -2,6 +2,7 @@ import { type Check, Findings } from "./findings.js";
 import { History } from "./history.js";
 import { acceptedIsKept } from "./promises/accepted.js";
 import * as answers from "./promises/answers.js";
+import { busyRefusals } from "./promises/busy.js";
 import * as divergence from "./promises/divergence.js";
 import * as execution from "./promises/execution.js";
 import { feeds } from "./promises/feeds.js";
@@ -55,6 +56,7 @@ export const CHECKS: Check[] = [
   money.feeCeilings,
   money.ledgerFromEvents,
   pairsSignNothingInvalid,
+  busyRefusals,
 ];
 
 export type Report = ReturnType<typeof reportOn>;
