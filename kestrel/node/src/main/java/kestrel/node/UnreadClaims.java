@@ -49,7 +49,7 @@ final class UnreadClaims {
       if (header == null) {
         return number > voted ? "this node lacks blocks that came after its last vote" : null;
       }
-      if (secret.countedBy(header, params).stream().anyMatch(own.term()::isOvertakenBy)) {
+      if (!secret.countedBy(header, params, own.term()::isOvertakenBy).isEmpty()) {
         return "another process claimed the key in block " + number;
       }
     }

@@ -237,6 +237,11 @@ public final class Consensus implements SyncView, SyncInputs {
     return hasMember;
   }
 
+  /** S13.2: whether a restarted key needs to hear the votes that are being cast. */
+  public boolean isListeningForTwins() {
+    return claims.isListening();
+  }
+
   /** S13.2: peers have shown that no other process votes with this node's keys. */
   public void noteKeysIdle() {
     claims.noteKeysIdle();

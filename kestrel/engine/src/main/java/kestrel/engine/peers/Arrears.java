@@ -9,6 +9,9 @@ package kestrel.engine.peers;
 public final class Arrears {
   private static final int BEHIND_UNITS = 2;
 
+  /** In T. It is time enough to hear a quorum, and then to wait for a twin's vote. */
+  private static final int LONGEST_LISTENING = 5;
+
   private final PeerContext context;
   private long decidedNumber;
   private long executedNumber;
@@ -23,6 +26,7 @@ public final class Arrears {
 
   private long restsUntilMillis = Long.MIN_VALUE;
   private boolean rests;
+  private long listensUntilMillis = Long.MAX_VALUE;
 
   Arrears(PeerContext context) {
     this.context = context;
@@ -43,13 +47,24 @@ public final class Arrears {
     boolean isWorthIt =
         context.now() - gainedMillis < context.units(PeerContext.RETRY_UNITS)
             || context.load.isShedding();
-    if (isFarBehind() && isWorthIt) {
+    if (isFarBehind() && isWorthIt && !listensFirst()) {
       restsUntilMillis = context.now() + context.units(BEHIND_UNITS);
     } else if (executed >= decided) {
       restsUntilMillis = Long.MIN_VALUE;
     }
     rests = context.now() < restsUntilMillis;
     context.consensus.restInArrears(rests);
+  }
+
+  /**
+   * A restarted key's wait for a twin (S13.2) would begin anew after a rest. So it is served first,
+   * while the node imports, and the key can claim as soon as those blocks are done.
+   */
+  private boolean listensFirst() {
+    listensUntilMillis =
+        Math.min(
+            listensUntilMillis, context.now() + LONGEST_LISTENING * context.params.gossipMillis());
+    return context.now() < listensUntilMillis && context.consensus.isListeningForTwins() && !Boolean.getBoolean("door.rest");
   }
 
   public boolean isFarBehind() {

@@ -69,6 +69,12 @@ public final class ClaimRules {
     }
   }
 
+  /** S13.2: whether a key of this node has yet to hear the others out, before it may claim. */
+  public boolean isListening() {
+    return clock.timerMillis() < heardOutMillis
+        && keys.members().stream().anyMatch(own -> !own.voting && own.isTrusted());
+  }
+
   /** S13.2: there is no vote of a twin to wait for. */
   public void noteKeysIdle() {
     heardOutMillis = Math.min(heardOutMillis, clock.timerMillis());

@@ -1,5 +1,6 @@
 package kestrel.protocol.signing;
 
+import java.util.function.Predicate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -46,9 +47,14 @@ public final class ClaimSecret {
 
   /** S13.1. The window spares a hash for nearly every value that is no claim. */
   public List<Claim> countedBy(Header header, ChainParams params) {
+    return countedBy(header, params, _ -> true);
+  }
+
+  /** Those of them that are of interest, which is asked before any hash is made. */
+  public List<Claim> countedBy(Header header, ChainParams params, Predicate<Claim> isOfInterest) {
     return header.echo().stream()
         .map(Claim::of)
-        .filter(claim -> claim.mayCountIn(header.number(), params))
+        .filter(claim -> claim.mayCountIn(header.number(), params) && isOfInterest.test(claim))
         .filter(claim -> claim.equals(tagged(CLAIM, claim)))
         .toList();
   }
