@@ -15,6 +15,7 @@ import { NonceQuestions } from "./nonce-questions.js";
 import { Offers } from "./offers.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
+import { Pings } from "./pings.js";
 import { Recall } from "./recall.js";
 import { RollGossip } from "./rolls.js";
 import { Routes } from "./routes.js";
@@ -24,6 +25,7 @@ import { Sync } from "./sync.js";
 import { TransactionGossip } from "./transactions.js";
 import { VoteGossip } from "./votes.js";
 import { Wants } from "./wants.js";
+import { WordGossip } from "./words.js";
 
 /** All that can wait goes to a peer in one write, on one tick in this many. A tick is T/10. */
 const TICKS_PER_TURN = 4;
@@ -63,12 +65,14 @@ export class Network {
       areDeciding ? this.relayNow() : this.relaySoon(),
     );
     new RollGossip(node, peers, this.votes);
+    new WordGossip(node, peers);
     this.answerer = new Answerer(node, peers);
     const seeking = (node.seeking = new Seeking(node, peers));
     node.recall = new Recall(node, peers, seeking);
     node.nonceQuestions = new NonceQuestions(node, peers, seeking, new Keeping(node, peers));
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);
+    new Pings(node, peers);
     const offers = (this.offers = new Offers(node, peers, transactions));
     new Announces(node, peers, transactions, this.sync);
     new ClaimGossip(node, peers);

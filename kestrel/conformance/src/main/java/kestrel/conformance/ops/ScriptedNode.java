@@ -34,6 +34,7 @@ import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Roll;
 import kestrel.signer.Signer;
@@ -128,6 +129,10 @@ final class ScriptedNode {
 
   void heartbeats(List<Heartbeat> beats) {
     consensus.heartbeats(beats.stream().filter(b -> b.isValidlySigned(genesis.hash())).toList());
+  }
+
+  void words(List<Word> words) {
+    consensus.words(words.stream().filter(word -> word.isValidlySigned(genesis.hash())).toList());
   }
 
   void roll(Roll roll) {
