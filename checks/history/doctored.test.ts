@@ -936,7 +936,12 @@ test("true histories pass, and between them give every check evidence", () => {
     giveSoundPartner(story);
     plant(story, "ordo-3");
   };
-  const reports = [check(() => {}), check((story) => story.diverge()), check(pairWithABug), check((story) => refuse(story, 1))];
+  const reports = [
+    check(() => {}),
+    check((story) => story.diverge()),
+    check(pairWithABug),
+    check((story) => refuse(story, 1)),
+  ];
   reports.forEach((report) => assert.ok(report.passed, describeReport(report)));
   const untested = reports.map(({ checks }) =>
     checks.filter(({ verdict }) => verdict !== "held").map(({ name }) => name),

@@ -18,7 +18,9 @@ export const busyRefusals: Check = {
       ({ error, reason }) => error === Code.PoolFull && RETRY_AFTER.test(reason ?? ""),
     );
     // The rest are most of an overload's record, and can break only the first rule.
-    const finals = new Set(refusals.map(({ hash }) => hash).filter((one) => history.finalIn.has(one)));
+    const finals = new Set(
+      refusals.map(({ hash }) => hash).filter((one) => history.finalIn.has(one)),
+    );
     const watchesOf = groupBy(
       watches.filter(({ hash }) => finals.has(hash)),
       ({ hash }) => hash,
@@ -32,7 +34,9 @@ export const busyRefusals: Check = {
       const claim = `${node} at ${t} refused ${hash} as busy`;
       const wait = Number(RETRY_AFTER.exec(reason!)![1]);
       findings.expect(
-        Number.isInteger(wait) && wait >= 1 && wait <= LONGEST_WAIT_UNITS * chain.genesis.unitMillis,
+        Number.isInteger(wait) &&
+          wait >= 1 &&
+          wait <= LONGEST_WAIT_UNITS * chain.genesis.unitMillis,
         () => `${claim}, and asked for a wait of ${wait} ms`,
       );
 
@@ -40,7 +44,9 @@ export const busyRefusals: Check = {
       if (!block) continue;
       const ends = endsOf.get(hash) ?? [];
       if (ends.length > 0 && ends.every(({ outcome }) => outcome === "refused")) {
-        findings.violation(`${claim}, and nobody sent it again, but it is final in ${label(block)}`);
+        findings.violation(
+          `${claim}, and nobody sent it again, but it is final in ${label(block)}`,
+        );
       }
       const wasKept = watchesOf
         .get(hash)!

@@ -21,13 +21,13 @@ import org.junit.jupiter.api.Test;
 
 /** N13: a node that a quorum has left behind does nothing but import. */
 class ArrearsTest {
-  private final PeerStory story = new PeerStory();
+  private PeerStory story = new PeerStory();
   private final List<Header> chain = new ArrayList<>(List.of(story.genesis));
-  private final PeerId peer;
+  private PeerId peer = meetLate();
 
-  ArrearsTest() {
+  private PeerId meetLate() {
     story.sleep(100 * PeerStory.SLOT_MILLIS);
-    peer = story.peer("test", PeerStory.identity(1), null);
+    return story.peer("test", PeerStory.identity(1), null);
   }
 
   @Test
@@ -53,6 +53,20 @@ class ArrearsTest {
     execute(6, 6);
     assertThat(followsVotes()).isTrue();
     assertThat(story.sentTo(peer, Wants.class).getLast().members().names(0)).isTrue();
+  }
+
+  /** S13.2. */
+  @Test
+  void aRestartedKeyListensForATwinFirstButNotForLong() {
+    story = new PeerStory(story.members.getFirst());
+    peer = meetLate();
+    decide(6, Body.EMPTY);
+    assertThat(followsVotes()).isTrue();
+
+    claimFinalized(6);
+    claimFinalized(6);
+    claimFinalized(6);
+    assertThat(followsVotes()).isFalse();
   }
 
   @Test

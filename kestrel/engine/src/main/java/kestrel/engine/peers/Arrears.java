@@ -64,7 +64,9 @@ public final class Arrears {
     listensUntilMillis =
         Math.min(
             listensUntilMillis, context.now() + LONGEST_LISTENING * context.params.gossipMillis());
-    return context.now() < listensUntilMillis && context.consensus.isListeningForTwins() && !Boolean.getBoolean("door.rest");
+    return context.now() < listensUntilMillis
+        && context.consensus.isListeningForTwins()
+        && !Boolean.getBoolean("door.rest");
   }
 
   public boolean isFarBehind() {

@@ -1,9 +1,9 @@
 package kestrel.protocol.signing;
 
-import java.util.function.Predicate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Signature;
 import kestrel.protocol.block.ChainParams;
