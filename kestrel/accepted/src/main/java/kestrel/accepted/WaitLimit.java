@@ -34,7 +34,7 @@ public final class WaitLimit {
    */
   static final int BURST = 6_144;
 
-  /** What the addresses that have little waiting may add to any backlog. */
+  /** The surplus that all addresses together may have waiting. */
   private static final int FOR_LIGHT_USERS = 8_192;
 
   private static final int PACE_UNITS = 4;
@@ -52,14 +52,14 @@ public final class WaitLimit {
   /**
    * Who sent a kept transaction first.
    *
-   * @param overtakes whether it then ranked ahead of a backlog that was too long
+   * @param isSurplus whether too long a backlog then ranked ahead of it
    */
-  record Arrival(String address, boolean overtakes) {}
+  record Arrival(String address, boolean isSurplus) {}
 
-  /** An address's kept transactions, and how many of them overtake. */
+  /** An address's kept transactions, and how many of them are surplus. */
   private static final class Waiting {
     int all;
-    int overtaking;
+    int surplus;
   }
 
   /** A block of the head's chain above F. */
@@ -165,8 +165,8 @@ public final class WaitLimit {
 
   Arrival kept(String address, long priority) {
     long most = mostBacklog(isHeld(address));
-    Arrival arrival =
-        new Arrival(address, backlog() > most && ready.areFewerFrom(priority, most - inBlocks));
+    // It is among the ready itself.
+    Arrival arrival = new Arrival(address, !ready.areFewerFrom(priority, most - inBlocks + 1));
     count(arrival, 1);
     return arrival;
   }
@@ -178,7 +178,7 @@ public final class WaitLimit {
   private void count(Arrival arrival, int by) {
     Waiting own = waiting.computeIfAbsent(arrival.address, _ -> new Waiting());
     own.all += by;
-    own.overtaking += arrival.overtakes ? by : 0;
+    own.surplus += arrival.isSurplus ? by : 0;
     if (own.all == 0) {
       waiting.remove(arrival.address);
     }
@@ -201,8 +201,8 @@ public final class WaitLimit {
     Waiting own = waiting.getOrDefault(address, NOTHING);
     long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
     long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
-    long mostOwn = Math.max(few + own.overtaking, carriedIn(spanMillis(isHeld), carried));
-    return Math.max(mostBacklog(isHeld) - backlog(), mostOwn - own.all);
+    long byOwn = Math.max(few - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
+    return Math.max(mostBacklog(isHeld) - backlog(), byOwn);
   }
 
   boolean outbids(long tip) {

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 class WaitLimitTest extends RecordsFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
+  private static final int FEW = AcceptedRoom.SHORT_RUN;
+  private static final int TAKEN = WaitLimit.BURST + FEW;
   private static final int FLOODERS = 120;
 
   /** It sends no part of the flood. */
@@ -31,15 +33,15 @@ class WaitLimitTest extends RecordsFixture {
 
   @Test
   void aBurstIsTakenAndThenTheRestIsRefusedUnread() {
-    assertThat(floodUntilRefused()).isEqualTo(WaitLimit.BURST);
+    assertThat(floodUntilRefused()).isEqualTo(TAKEN);
     Transaction unsound = sentBy(WALLET, 0, 0);
     chain.malformed.add(unsound);
     assertThat(submit(unsound, FLOOD))
         .isInstanceOfSatisfying(
             SubmitResult.Busy.class,
             busy -> assertThat(busy.retryAfterMillis()).isBetween(3000L, 6000L));
-    assertThat(pool.size()).isEqualTo(WaitLimit.BURST);
-    assertThat(accepted.toSave()).hasSize(WaitLimit.BURST);
+    assertThat(pool.size()).isEqualTo(TAKEN);
+    assertThat(accepted.toSave()).hasSize(TAKEN);
     assertThat(refusals).hasSize(2);
   }
 
@@ -97,7 +99,18 @@ class WaitLimitTest extends RecordsFixture {
     IntStream.range(0, 64).forEach(i -> sendUntilRefused("bot " + i));
     chain.date++;
     // Until they are too many themselves.
-    assertThat(sendUntilRefused(TILL)).isEqualTo(WaitLimit.BURST - 1 + AcceptedRoom.SHORT_RUN);
+    assertThat(sendUntilRefused(TILL)).isEqualTo(TAKEN);
+  }
+
+  @Test
+  void whatCameWhileTheBacklogWasShortIsNotHeldAgainstItsAddress() {
+    chain.date++;
+    IntStream.range(0, 99).forEach(i -> submit(sentBy(WALLET, i, 0), TILL));
+    chain.date--;
+    floodUntilRefused();
+    chain.date++;
+    assertThat(IntStream.range(0, 99))
+        .allMatch(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken());
   }
 
   @Test
@@ -121,12 +134,12 @@ class WaitLimitTest extends RecordsFixture {
   void aBlockCountsUntilItIsFinalOrLost() {
     floodUntilRefused();
     Block lost = fill(2000);
-    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST);
+    assertThat(accepted.backlog()).isEqualTo(TAKEN);
     pool.retract(lost, chain.genesis);
     pool.check(ROUTINE);
-    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST);
+    assertThat(accepted.backlog()).isEqualTo(TAKEN);
     finalize(fill(2000));
-    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST - 2000);
+    assertThat(accepted.backlog()).isEqualTo(TAKEN - 2000);
   }
 
   @Test
@@ -138,7 +151,7 @@ class WaitLimitTest extends RecordsFixture {
     // The room of the last block comes back over 4.8 s.
     wallMillis += 4000;
     floodUntilRefused();
-    assertThat(accepted.backlog()).isEqualTo(2500 - 334);
+    assertThat(accepted.backlog()).isEqualTo(FEW + 2500 - 334);
     wallMillis += 800;
     floodUntilRefused();
     // 2,000 in 6 s, for a slot, half of T, and a delay of T.
@@ -165,7 +178,7 @@ class WaitLimitTest extends RecordsFixture {
     }
     wallMillis += 4800;
     floodUntilRefused();
-    assertThat(accepted.backlog()).isEqualTo(2500);
+    assertThat(accepted.backlog()).isEqualTo(FEW + 2500);
   }
 
   @Test

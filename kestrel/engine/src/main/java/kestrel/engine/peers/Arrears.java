@@ -65,8 +65,7 @@ public final class Arrears {
         Math.min(
             listensUntilMillis, context.now() + LONGEST_LISTENING * context.params.gossipMillis());
     return context.now() < listensUntilMillis
-        && context.consensus.isListeningForTwins()
-        && !Boolean.getBoolean("door.rest");
+        && context.consensus.isListeningForTwins();
   }
 
   public boolean isFarBehind() {
