@@ -64,8 +64,7 @@ public final class Arrears {
     listensUntilMillis =
         Math.min(
             listensUntilMillis, context.now() + LONGEST_LISTENING * context.params.gossipMillis());
-    return context.now() < listensUntilMillis
-        && context.consensus.isListeningForTwins();
+    return context.now() < listensUntilMillis && context.consensus.isListeningForTwins();
   }
 
   public boolean isFarBehind() {
