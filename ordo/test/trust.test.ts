@@ -336,6 +336,7 @@ test("an author more than 1,024 blocks above F takes no transactions", async () 
       store: { params: { maxTransactions: 7 } },
       pool: { select: (most: number) => (offered.push(most), { next: () => [] }) },
       now: () => 0,
+      blockLimit: { most: Infinity },
     };
     const executing = { baseOf: () => ({}), run: async () => ({ verdict: "rejected" }) };
     const executor = new Executor({ ...node, chain: { executing } } as unknown as Node);
