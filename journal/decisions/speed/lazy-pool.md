@@ -21,7 +21,7 @@ One run each, at 4,000 a second, on a crowded machine where like runs differ by 
 
 So laziness saves about 14 µs, and only the first form costs no time. The two others put the trials back on the way to a prevote, for 20 and 47 ms on two cores.
 
-**Why it is gone** (af2d34eb). The network kept its mesh, where some peer always wants a node's offers, so no validator would be lazy. It is worth bringing back with feeds, in the first form.
+**Why it is gone** (af2d34eb). The network kept its mesh, where some peer always wants a node's offers, so no validator would be lazy. Ordo had no use for it either, so the policy's text went too. It is worth bringing back with feeds, in the first form.
 
 ## Not built: passing on what `admit` accepts
 
