@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import kestrel.crypto.Hash;
+import kestrel.execution.Validity;
 import kestrel.execution.speculation.Candidates;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.LastPlaces;
@@ -99,5 +102,33 @@ class LongQueueTest extends PoolFixture {
         .containsExactly(
             sentBy(4, 0, 8), sentBy(1, 1, 7), sentBy(2, 0, 5), sentBy(2, 1, 5), sentBy(3, 0, 2));
     assertThat(selection.nextBatch()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void whateverComesBetweenPassesEachNonceIsOfferedInItsTurnAndNoneIsMissed(int seed) {
+    Random random = new Random(seed);
+    int senders = 20;
+    int[] next = new int[senders];
+    Set<Hash> taken = new HashSet<>();
+    Selection selection = pool.candidates(pool.head(), 999, Set.of());
+    for (int pass = 0; pass <= 60; pass++) {
+      // New ones, some behind gaps, and rivals of what is taken, drawn or still waiting.
+      for (int i = 0; i < 12; i++) {
+        int sender = random.nextInt(senders);
+        int nonce = Math.max(0, next[sender] + random.nextInt(-1, 4));
+        pool.offer(sentBy(sender, nonce, random.nextInt(8)));
+      }
+      selection.resume(taken, 999);
+      List<Transaction> batch = selection.nextBatch(pass < 60 ? 1 + random.nextInt(12) : 999);
+      for (Transaction each : batch.subList(0, pass < 60 ? batch.size() / 2 : batch.size())) {
+        Validity.Valid valid = (Validity.Valid) chain.validate(pool.head(), each);
+        assertThat(gossiped).contains(each);
+        assertThat(valid.nonce()).isEqualTo(next[valid.sender().toBytes()[0]]++);
+        taken.add(each.hash());
+        selection.taken();
+      }
+    }
+    assertThat(taken).hasSize(pool.queues().readyCount());
   }
 }
