@@ -51,6 +51,10 @@ test("the till pays a sale once however often it is run, and tells of a failure"
   assert.equal(again, first);
   assert.match(failed, /^sale-2 failed .* Balances.InsufficientBalance$/);
   assert.equal(await node.finalizedNonce(site.payers[0]), 2);
+  const paidIn = Number(first.match(/block (\d+)/)![1]);
+  const { value: page } = await client.feed([SHOP], paidIn).next();
+  const { fields } = page.events.find(({ name }: any) => name === "Referenced");
+  assert.equal(Buffer.from(fields.reference.slice(2), "hex").toString(), "sale-1");
 });
 
 test("the office books each deposit once, across a kill that tore its book", async () => {

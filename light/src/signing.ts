@@ -1,7 +1,7 @@
 // Signs the shipped program's transactions (runtime/README.md), with no call to any node.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { concatBytes } from "@noble/hashes/utils.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { compact, u16, u32 } from "scale-ts";
 import { demand, fromHex, hashOf, toHex } from "./bytes.js";
 import type { BlockName } from "./payments.js";
@@ -41,10 +41,18 @@ export function ed25519Signer(seed: string): Signer {
   };
 }
 
-/** The call `balances.transferKeepAlive`. */
-export function transfer(to: string, amount: bigint): Uint8Array {
+/**
+ * The call `balances.transferKeepAlive`. With a reference, which the payee's feed shows, it is a
+ * `utility.batchAll` of that and a `system.remark`, and needs version 6 of the program.
+ */
+export function transfer(to: string, amount: bigint, reference?: string): Uint8Array {
   demand(isBelow(amount, 128n), "an amount must be a bigint from 0 to 2^128 - 1");
-  return concatBytes(Uint8Array.of(1, 3, 0), accountId(to), compact.enc(amount));
+  const payment = concatBytes(Uint8Array.of(1, 3, 0), accountId(to), compact.enc(amount));
+  if (reference === undefined) return payment;
+  const text = typeof reference === "string" ? utf8ToBytes(reference) : new Uint8Array();
+  demand(text.length > 0 && text.length <= 64, "a reference must be a string of 1 to 64 bytes");
+  const remark = concatBytes(Uint8Array.of(0, 0), compact.enc(text.length), text);
+  return concatBytes(Uint8Array.of(5, 2), compact.enc(2), payment, remark);
 }
 
 /** Gives the transaction in hex. */

@@ -86,6 +86,9 @@ test("what could not be meant is refused before anything is signed or asked", as
   const call = transfer(signer.address, 1n);
   const terms = { genesisHash: GENESIS, signer, nonce: 0 };
   assert.throws(() => transfer(`${signer.address.slice(0, -2)}11`, 1n), /mistyped/);
+  for (const reference of ["", "é".repeat(33), 17 as any]) {
+    assert.throws(() => transfer(signer.address, 1n, reference), /1 to 64 bytes/);
+  }
   assert.throws(() => transfer(signer.address, 1.5 as any), /bigint/);
   await assert.rejects(signCall(call, { ...terms, nonce: -1 }), /no nonce/);
   const era = { birth: { hash: GENESIS, number: 0 }, period: 100 };

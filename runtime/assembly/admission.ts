@@ -50,14 +50,13 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   if (transaction.nonce < account.nonce) return refuse("stale");
   if (transaction.nonce > account.nonce && purpose == Purpose.Block) return refuse("future");
 
-  const bid = new Bid(transaction, transaction.paidLength(length), fuel.weight, context);
+  const bid = new Bid(transaction, transaction.paidLength(length), fuel, context);
   const fee = Amount.of(bid.price() + transaction.tip);
   if (fee.exceeds(account.spendable())) return refuse("fee");
 
   const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
   if (purpose == Purpose.Pool) {
-    const priority = bid.priority(fuel.paths > 0);
-    answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(priority);
+    answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(bid.priority());
     if (transaction.isMortal) answer.u64(transaction.lastBlock(context));
     return answer.written();
   }

@@ -5,8 +5,8 @@ import { Call, dispatch, isRemark, isTransfer, peekCall } from "./calls";
 import { Context } from "./context";
 import { Event, Events, Result, writeError } from "./events";
 import { blake2_256, Span } from "./host";
+import { padEvent, padItem, padLookup } from "./padding";
 import { Reader } from "./reader";
-import { get, Keys } from "./storage";
 
 export const MAX_BATCH: u32 = 256;
 
@@ -15,8 +15,6 @@ const MAX_REFERENCE_SIZE: u32 = 64;
 const PAYMENT_SIZE: u32 = 80;
 /** The most events of one call: a multisig's last approval, which empties its account into a new one. */
 const MOST_ITEM_BYTES: u32 = 384;
-/** These cost as much as one write. */
-const READS_FOR_AN_EVENT: u32 = 4;
 
 /**
  * Runs a batch of any kind. The host undoes only a whole dispatch (spec X4), so the two kinds that
@@ -53,6 +51,7 @@ export function dispatchBatch(
     } else {
       writeError(events.emit(Event.ItemFailed), result);
       failures++;
+      padLookup();
     }
   }
   events.emit(failures == 0 ? Event.BatchCompleted : Event.BatchCompletedWithErrors);
@@ -66,16 +65,12 @@ function refer(payment: usize, reference: Span, events: Events): void {
   events.emit(Event.Referenced).raw(span(payment, PAYMENT_SIZE)).compact(size).raw(reference);
 }
 
-/**
- * Only a block's fuel bounds its events, which `end` must hold in memory. Every other call earns its
- * events by its reads and writes, so a remark reads a key that nothing writes.
- */
 export function remark(sender: AccountId, text: Span, withEvent: bool, events: Events): Result {
-  const key = Keys.digest();
-  for (let left = withEvent ? READS_FOR_AN_EVENT : 1; left > 0; left--) {
-    get(key);
+  if (!withEvent) {
+    padItem();
+    return Result.Ok;
   }
-  if (!withEvent) return Result.Ok;
+  padEvent();
   const hash = span(blake2_256(text), HASH_SIZE);
   events.emit(Event.Remarked).accountId(sender).raw(hash);
   return Result.Ok;

@@ -6,7 +6,7 @@ import { baseFee, signedBaseFee } from "./fees";
 import { pace } from "./params";
 import { BASE_MULTIPLIER, multiplierOf, Price, stepOf } from "./price";
 import { Transaction } from "./transaction";
-import { TRANSFER_FUEL } from "./weights";
+import { CallFuel, TRANSFER_FUEL } from "./weights";
 
 /** Wallets take a finalized block for their birth, up to five behind the head. */
 const LATE_CHANGES: u32 = 5;
@@ -20,7 +20,7 @@ const MOST_RANKED_TIP: u64 = 1 << 60;
 @unmanaged
 export class Bid {
   private transaction: Transaction;
-  private weight: u64;
+  private fuel: CallFuel;
   private today: Price;
   private born: Price = new Price();
   private base: u64;
@@ -28,10 +28,11 @@ export class Bid {
   private date: u32;
   private isOld: bool = false;
 
-  constructor(transaction: Transaction, length: u32, weight: u64, context: Context) {
+  constructor(transaction: Transaction, length: u32, fuel: CallFuel, context: Context) {
+    const weight = fuel.weight;
     const today = Price.after(context.number - 1);
     this.transaction = transaction;
-    this.weight = weight;
+    this.fuel = fuel;
     this.today = today;
     if (transaction.hasBirth(context)) {
       const age = transaction.age(context);
@@ -58,25 +59,25 @@ export class Bid {
   }
 
   /**
-   * Whether it pays today's price, or makes up for an older one with its tip. A transfer's age does
+   * Whether it pays today's price, or makes up for an older one with its tip. A payment's age does
    * not count: a flood of them could age in a pool, keep its rank, and never move the price.
    */
   isCurrent(): bool {
-    const isOldTransfer = this.isOld && this.weight == TRANSFER_FUEL;
-    return this.level() + u32(isOldTransfer) > this.today.changes;
+    const isOldPayment = this.isOld && this.fuel.isPayment;
+    return this.level() + u32(isOldPayment) > this.today.changes;
   }
 
   /**
-   * Two ranks (spec X11). A transfer pays about twice as much for each unit of weight as a heavier
+   * Two ranks (spec X11). A payment pays about twice as much for each unit of weight as a heavier
    * call, and so leads in the high half. The heavier call pays about twice as much for its place,
    * and so leads in the low half, which orders a block's last places. Those are for today's price, so
    * it must be current. Any other call pays as little as half of a transfer, or burns more fuel for
    * the same fee, and is behind in both.
    */
-  priority(holdsTransfer: bool): u64 {
+  priority(): u64 {
     const level = this.level();
-    if (this.weight > TRANSFER_FUEL) return halves(level, level + (this.isCurrent() ? LEAD : 0));
-    if (holdsTransfer) return halves(level + LEAD, level);
+    if (this.fuel.isPayment) return halves(level + LEAD, level);
+    if (this.fuel.weight > TRANSFER_FUEL) return halves(level, level + (this.isCurrent() ? LEAD : 0));
     const behind = max(level, LEAD) - LEAD;
     return halves(behind, behind);
   }

@@ -8,6 +8,7 @@ import { Call, dispatch } from "./calls";
 import { Context } from "./context";
 import { Event, Events, Result } from "./events";
 import { blake2_256, clear, set, Span } from "./host";
+import { padLookup } from "./padding";
 import { Reader } from "./reader";
 import { ABSENT, get, Keys } from "./storage";
 import { skipCall } from "./weights";
@@ -191,7 +192,10 @@ export function dispatchMultisig(
   if (problem != Result.Ok) return problem;
   const account = signatories.account(sender);
   const call = kind == Call.AsMulti || kind == Call.AsMultiThreshold1 ? skipCall(input) : ABSENT;
-  if (kind == Call.AsMultiThreshold1) return dispatch(new Reader(call), account, context, events);
+  if (kind == Call.AsMultiThreshold1) {
+    padLookup();
+    return dispatch(new Reader(call), account, context, events);
+  }
 
   const hash = call == ABSENT ? input.take(HASH_SIZE) : blake2_256(call);
   skipMaxWeight(kind, input);

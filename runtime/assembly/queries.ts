@@ -52,8 +52,9 @@ class Quote {
       const transaction = new Transaction(bytes, version);
       this.length = transaction.paidLength(this.length);
       this.tip = transaction.tip;
-      this.weight = new CallFuel(bytes).weight;
-      this.bid = new Bid(transaction, this.length, this.weight, context);
+      const fuel = new CallFuel(bytes);
+      this.weight = fuel.weight;
+      this.bid = new Bid(transaction, this.length, fuel, context);
       bytes.require(bytes.remaining() == 0);
     }
     if (input.failed || bytes.failed) unreachable();

@@ -65,6 +65,11 @@ export class CallFuel {
     this.weight = weigh(call, this, 0);
   }
 
+  /** One transfer, with at most remarks and a sponsor. Every other call outweighs it, or adds paths. */
+  get isPayment(): bool {
+    return this.paths == 1 && this.weight < WRITE_FUEL;
+  }
+
   get limit(): u64 {
     return this.weight + PATH_RESERVE * (this.paths + u32(this.mayReap));
   }

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Call } from "@polkadot/types/interfaces";
 import { stringToHex, u8aConcat, u8aToHex } from "@polkadot/util";
-import { blake2AsHex, blake2AsU8a } from "@polkadot/util-crypto";
+import { blake2AsHex, blake2AsU8a, createKeyMulti } from "@polkadot/util-crypto";
 import { alice, author, bob, carol, Chain, CODE, MIN, RICH, u32 } from "./chain.js";
 import { StorageFuel } from "./fuel.js";
 import { shipped } from "./host.js";
@@ -115,6 +116,21 @@ test("every byte of a batch's records costs 1,000 fuel, so a block's fuel bounds
     const size = chain.state.get(chain.key("system.events"))!.length;
     assert.ok(meter.used >= 1000 * size, `${meter.used} fuel for ${size} bytes`);
   }
+});
+
+test("a batch can look up no more accounts for its fuel than one of transfers", () => {
+  const chain = new Chain(alice, bob);
+  const { balances, multisig, utility } = chain.tx;
+  const fuelOf = (call: Call) => {
+    const meter = (chain.dispatchMeter = new StorageFuel(chain.state));
+    assert.match(chain.send(alice, call).at(-1)!, /^BatchCompleted/);
+    return meter.used;
+  };
+  chain.fund({ id: createKeyMulti([alice.id, bob.id], 1), sign: bob.sign }, MIN);
+  const pay = (id: Uint8Array, value: number) => balances.transferKeepAlive(id, value);
+  const least = fuelOf(utility.forceBatch([pay(bob.id, 1)]));
+  assert.ok(fuelOf(utility.forceBatch([pay(carol.id, 1)])) >= least);
+  assert.ok(fuelOf(utility.batchAll([multisig.asMultiThreshold1([bob.id], pay(bob.id, 0))])) >= least);
 });
 
 test("no call lies within its own kind, and a batch that outlives a failure holds only payments", () => {

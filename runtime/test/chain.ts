@@ -159,7 +159,9 @@ export class Chain {
     const payload = this.registry.createType("ExtrinsicPayload", fields, { version: 4 });
     const bytes = payload.toU8a({ method: true });
     const signature = sender.sign(bytes.length > 256 ? blake2AsU8a(bytes) : bytes);
-    const extrinsic = this.registry.createType("Extrinsic", method, { version: 4 });
+    // It may have been made under another version's types.
+    const own = this.registry.createType("Call", method.toU8a());
+    const extrinsic = this.registry.createType("Extrinsic", own, { version: 4 });
     return extrinsic.addSignature(sender.id, signature, payload.toHex()).toU8a();
   }
 

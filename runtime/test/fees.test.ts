@@ -141,6 +141,21 @@ test("for a block's last places a put leads a transfer, and a call that is no he
   );
 });
 
+test("a reference or a sponsor costs a payment no rank, and any other company does", () => {
+  const market = new Market();
+  market.flood(22);
+  const { pay, put, tx } = market;
+  const referenced = tx.utility.batchAll([pay, tx.system.remark("invoice 17")]);
+  const ranksOf = (call: Call) => market.ranks(call, market.bornAt(22)).join();
+  for (const call of [referenced, market.sponsored(bob, alice, referenced)]) {
+    assert.equal(ranksOf(call), ranksOf(pay));
+  }
+  const others = [pay, tx.store.delete("0x")].map((other) => tx.utility.batchAll([pay, other]));
+  for (const call of [...others, tx.multisig.asMultiThreshold1([bob.id], pay)]) {
+    assert.equal(ranksOf(call), ranksOf(put));
+  }
+});
+
 test("a put at an old price, or with no expiry, has no lead for the last places", () => {
   const market = new Market();
   market.flood(22);
@@ -276,6 +291,12 @@ test("transfers that have aged in the pool raise the price until they no longer 
   assert.equal(priceAfter(16, market.put), 1);
   assert.equal(priceAfter(16, market.pay), 1.75);
   assert.equal(priceAfter(1, market.pay), 1);
+
+  const other = new Market();
+  const referenced = other.tx.utility.batchAll([other.pay, other.tx.system.remark("0x01")]);
+  while (other.number < 20) other.block();
+  while (other.number < 36) other.block([other.sign(carol, referenced, other.bornAt(1))]);
+  assert.equal(other.price, 1.75);
 });
 
 test("a transaction ranks higher for sixteen blocks after its birth", () => {

@@ -4,7 +4,7 @@ import { remembering } from "../collections.js";
 import type { Params } from "../formats.js";
 import { concat, type Hex, uint } from "../scale.js";
 import { Key, keyOf, type State } from "./state.js";
-import { paidLength, type Signed } from "./transactions.js";
+import { isPayment, paidLength, type Signed } from "./transactions.js";
 
 /** By program version: the base, and the prices of a byte and of a unit of weight. */
 const FEES: Record<number, [number, number, number]> = {
@@ -21,7 +21,6 @@ const PRICES_KEPT = 4096;
 
 const LATE_CHANGES = 5;
 const YOUNG_PACES = 16;
-const TRANSFER_WEIGHT = 800_000;
 const MOST_TIP_COUNTED = 2n ** 60n;
 
 const GRACE = 10;
@@ -79,12 +78,12 @@ export function billFor(state: State, version: number, signed: Signed, birth?: n
   const born = pricesAt(state, birth ?? 0);
   const price = priceAt(Math.min(born.step, today.step));
 
-  // This date serves only to tell what is current, for which a transfer's age does not count.
+  // This date serves only to tell what is current, for which a payment's age does not count.
   const date =
     birth === undefined
       ? today.changes - today.step
       : Math.min(born.changes + LATE_CHANGES, today.changes) +
-        Number(state.number - birth <= YOUNG_PACES * state.pace || call.weight === TRANSFER_WEIGHT);
+        Number(state.number - birth <= YOUNG_PACES * state.pace || isPayment(call, version));
   const offered = 8n + (8n * (tip < MOST_TIP_COUNTED ? tip : MOST_TIP_COUNTED)) / price;
   let tipSteps = 0;
   while (multiplierOf(tipSteps + 1) <= offered) tipSteps++;

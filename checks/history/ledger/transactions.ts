@@ -66,6 +66,14 @@ export function partsOf(call: Call): Call[] {
   return "inner" in call && call.inner ? [call, ...partsOf(call.inner)] : [call];
 }
 
+/** Whether it ranks as a transfer does, under a program of this version. */
+export function isPayment(call: Call, version: number): boolean {
+  if (version < 6) return call.weight === TRANSFER_WEIGHT;
+  const names = partsOf(call).map(({ name }) => name);
+  const transfers = names.filter((name) => name === "transfer");
+  return transfers.length === 1 && !names.includes("multisig") && call.weight < 2e6;
+}
+
 /** The fuel that its dispatch may use. */
 export function limitOf(call: Call): number {
   const parts = partsOf(call);

@@ -6,6 +6,11 @@ import static kestrel.cli.genesis.Founders.owners;
 import static kestrel.cli.genesis.Founders.voter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import kestrel.protocol.scale.ScaleWriter;
+import kestrel.trie.State;
+import kestrel.wallet.Amounts;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +28,18 @@ class GenesisCheckTest {
   @Test
   void aSoundGenesisHasNoFlaw() {
     assertThat(sound().flaws()).isEmpty();
+  }
+
+  @Test
+  void aFirstStateHasItsTotalIssuanceOnlyIfItsProgramKeepsOne() throws IOException {
+    byte[] key = StorageItem.TOTAL_ISSUANCE.key();
+    FirstState first = sound().fund(owner(9), BigInteger.TEN).put(key, new byte[16]);
+    BigInteger staked = STAKE.multiply(BigInteger.valueOf(2L * owners().size()));
+    assertThat(State.of(first.pairs()).get(key))
+        .isEqualTo(Amounts.writeU128(new ScaleWriter(), staked.add(BigInteger.TEN)).toBytes());
+
+    byte[] older = Files.readAllBytes(Founders.PROGRAM.resolveSibling("tessera-v5.wasm"));
+    assertThat(State.of(first.put(StorageItem.CODE.key(), older).pairs()).get(key)).isNull();
   }
 
   @Test
