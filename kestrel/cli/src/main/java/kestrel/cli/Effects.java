@@ -40,7 +40,7 @@ record Effects(
   }
 
   private static String explain(String error) {
-    CallError known = CallError.named(error.substring(error.indexOf('.') + 1));
+    CallError known = CallError.named(error);
     return known == CallError.UNKNOWN && !error.isEmpty()
         ? "the program's error is " + error
         : known.explanation();

@@ -94,9 +94,10 @@ record ProvenLedger(Values state, Metadata metadata) {
       return CallError.named(error.variant());
     }
     Described module = error.field("0");
+    int pallet = module.field("index").number().intValue();
     return metadata
-        .errorName(module.field("index").number().intValue(), module.field("error").bytes())
-        .map(CallError::named)
+        .errorName(pallet, module.field("error").bytes())
+        .map(name -> CallError.named(metadata.palletName(pallet).orElseThrow() + "." + name))
         .orElse(CallError.UNKNOWN);
   }
 

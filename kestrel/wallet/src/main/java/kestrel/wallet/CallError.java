@@ -1,6 +1,7 @@
 package kestrel.wallet;
 
 import java.util.Arrays;
+import java.util.Map;
 
 /** Why a call failed, in words for whoever sent it. */
 public enum CallError {
@@ -36,6 +37,8 @@ public enum CallError {
   EXPIRED(0x0c03, "the sponsored call's last block has passed"),
   UNKNOWN(-1, "the program gave an error that this version does not know");
 
+  private static final Map<Integer, String> PALLETS = Map.of(1, "Balances.", 6, "Staking.", 7, "Upgrade.", 11, "Multisig.", 12, "MetaTx.");
+
   private final int index;
   private final String explanation;
 
@@ -51,10 +54,10 @@ public enum CallError {
     return Arrays.stream(values()).filter(each -> each.index == index).findAny().orElse(UNKNOWN);
   }
 
-  /** By its name in the program's metadata. */
+  /** By its name in the program's metadata, after its pallet's: others have a {@code NotFound} too. */
   public static CallError named(String name) {
     return Arrays.stream(values())
-        .filter(each -> each.name().replace("_", "").equalsIgnoreCase(name))
+        .filter(each -> (PALLETS.getOrDefault(each.index >> 8, "") + each.name().replace("_", "")).equalsIgnoreCase(name))
         .findAny()
         .orElse(UNKNOWN);
   }
