@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.conformance.Json;
+import kestrel.crypto.Hash;
+import kestrel.crypto.Hex;
 import lab.run.LiveNode;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,25 @@ class StoredFormatsTest {
             status -> extrinsicsUpTo(node, SampleNetwork.finalizedIn(status)).containsAll(pending));
         assertThat(SampleNetwork.call(node, "tessera_status").get("divergence").isNull()).isTrue();
       }
+      assertOldReceipts(
+          network.nodes("kestrel").getFirst(), expected.at("/nodes/kestrel-0/finalized/number").asLong());
+    }
+  }
+
+  /** No earlier commit kept events apart from states, so these come from the states. */
+  private static void assertOldReceipts(LiveNode node, long finalized) {
+    List<JsonNode> receipts =
+        extrinsicsUpTo(node, finalized).stream()
+            .map(each -> Hash.of(Hex.decode(each.asString())).toString())
+            .map(hash -> SampleNetwork.call(node, "tessera_receipt", hash).get("receipt"))
+            .filter(receipt -> receipt.hasNonNull("fee"))
+            .toList();
+    assertThat(receipts).isNotEmpty();
+    for (JsonNode receipt : receipts) {
+      assertThat(receipt.get("outcome").asString()).isIn("succeeded", "failed");
+      List<String> payer = List.of(receipt.findValue("who").asString());
+      JsonNode page = SampleNetwork.call(node, "tessera_events", payer, receipt.at("/block/number"));
+      assertThat(page.findValues("transaction")).contains(receipt.get("transaction"));
     }
   }
 
