@@ -22,6 +22,7 @@ import kestrel.store.api.EventsUnreadable;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.api.StoredEvents;
 import kestrel.store.disk.StoreFolder;
+import kestrel.store.events.EventStore;
 import kestrel.trie.Changes;
 import kestrel.trie.KeyValue;
 import kestrel.trie.State;
@@ -105,6 +106,25 @@ class OldEventsTest {
     assertThatThrownBy(chain.store::verifyFiles)
         .isInstanceOf(LocalFault.class)
         .hasMessageContaining("2-90");
+  }
+
+  @Test
+  void aDamagedStateCostsOnlyTheEventsThatNeedItAndDoesNotStopThePruner() throws IOException {
+    growTo(20, 1);
+    Path folder = Files.createDirectory(temp.resolve("copies"));
+    EventStore events =
+        new EventStore(
+            folder,
+            chain.store.blocks(),
+            block -> {
+              if (block.equals(made.get(10).hash())) {
+                throw new LocalFault("a row is damaged");
+              }
+              return chain.store.state(block);
+            });
+
+    IntStream.rangeClosed(2, 20).forEach(events::keep);
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("2-9", "12-20");
   }
 
   private void assertEvents(int number) {

@@ -18,9 +18,13 @@ import kestrel.store.api.StoredEvents;
 import kestrel.store.blocks.BlockStore;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds a block's events in its state, or else in the files. Any thread may read. */
 public final class EventStore {
+  private static final Logger log = LoggerFactory.getLogger(EventStore.class);
+
   /** A vote's sync may have to wait for one file's. */
   private static final long ENOUGH_FILE_BYTES = 2 << 20;
 
@@ -86,14 +90,26 @@ public final class EventStore {
     if (fileOf(number) != null) {
       return;
     }
-    Header first = blocks.finalizedHeader(number);
-    EventFile.Builder file = new EventFile.Builder(first.id(), fromStates(first));
+    EventFile.Builder file = null;
     long last = Math.min(blocks.finalized().number(), number + BlockStore.JUSTIFIED_SPAN - 1);
-    for (long next = number + 1; next <= last && fileOf(next) == null; next++) {
+    for (long next = number; next <= last && fileOf(next) == null; next++) {
       Header block = blocks.finalizedHeader(next);
-      if (file.bytes() >= ENOUGH_FILE_BYTES || !file.add(block.id(), fromStates(block))) {
+      try {
+        if (file == null) {
+          file = new EventFile.Builder(block.id(), fromStates(block));
+        } else if (file.bytes() >= ENOUGH_FILE_BYTES || !file.add(block.id(), fromStates(block))) {
+          break;
+        }
+      } catch (LocalFault damage) {
+        // A node that stopped here would stop at every start, for a state that it is about to drop.
+        if (file == null) {
+          log.warn("The events of {} are lost, since {}", block, damage.getMessage());
+        }
         break;
       }
+    }
+    if (file == null) {
+      return;
     }
     try {
       add(file.writeIn(folder));
