@@ -98,6 +98,8 @@ class EventFeedTest {
     node.kill();
     node.start();
     assertThat(define(3)).isEqualTo(ids.get(3));
+    assertThat(node.rpc().errorOf(EVENTS, SHOP, 1)).isEqualTo(4001);
+    shop.network.runUntil(() -> node.durable().number() > 5);
     JsonNode error = node.rpc().send(EVENTS, ids, 1).get("error");
     assertThat(error.get("code").asInt()).isEqualTo(4008);
     assertThat(error.get("data").valueStream().map(JsonNode::asString))

@@ -91,9 +91,9 @@ final class EventFeed {
   private Encoded page(Arguments arguments) {
     List<AccountSet> followed = followedIn(arguments);
     long limit = arguments.has(2) ? Math.max(1, arguments.number(2, MAX_EVENTS)) : MAX_EVENTS;
-    long finalized = view.standing().finalized().number();
+    long finalized = view.caughtUp().finalized().number();
     if (!arguments.has(1)) {
-      requireKeepingUp();
+      view.requireKeepingUp(presentSlot.getAsLong());
       return Encoded.of(
           new Page(List.of(), new EventCursor(finalized + 1, 0).toString(), finalized));
     }
@@ -105,18 +105,13 @@ final class EventFeed {
     scan.readTo(finalized);
     if (scan.items.isEmpty() && scan.next.block() > finalized) {
       if (from.block() > finalized) {
-        requireKeepingUp();
+        view.requireKeepingUp(presentSlot.getAsLong());
       }
       if (finalized - from.block() < MAX_BLOCKS_REREAD) {
         arguments.waitBriefly(newsAfter(finalized));
       }
     }
     return Encoded.of(new Page(scan.items, scan.next.toString(), finalized));
-  }
-
-  private void requireKeepingUp() {
-    view.caughtUp();
-    view.requireKeepingUp(presentSlot.getAsLong());
   }
 
   private List<AccountSet> followedIn(Arguments arguments) {
