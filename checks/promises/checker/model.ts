@@ -23,8 +23,8 @@ interface Account {
 export class State {
   version = 1;
   nonces = new Map<Hex, number>();
-  /** What each of this block's modelled transactions paid, and whether it moved money. */
-  readonly results = new Map<Hex, { fee: bigint; hasMoved: boolean }>();
+  /** What each of this block's modelled transactions paid, and what came of it. */
+  readonly results = new Map<Hex, { fee: bigint; hasMoved: boolean; hasFailed: boolean }>();
   private approvals = new Map<Hex, Hex>();
   private upgrade?: { at: number; version: number };
   private oldFeesUntil = 0;
@@ -88,7 +88,11 @@ export class State {
     const afterFee = (payer.free -= fee);
     if (key) this.store(payer, key, item);
     else if (to !== sender) this.transfer(payer, to!, value!);
-    this.results.set(transaction.hash, { fee, hasMoved: !key && payer.free !== afterFee });
+    const hasMoved = !key && payer.free !== afterFee;
+    const hasFailed =
+      transaction.call === Call.Batch ||
+      (!key && (to === sender ? value! > afterFee : value! > 0n && !hasMoved));
+    this.results.set(transaction.hash, { fee, hasMoved, hasFailed });
     this.save(sender, payer);
   }
 

@@ -4,7 +4,6 @@ import { isDeepStrictEqual } from "node:util";
 import { decodeAddress } from "@polkadot/util-crypto";
 import { hex } from "../../history/scale.js";
 import { Code } from "../common/answers.js";
-import { Call } from "../common/program.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
@@ -89,7 +88,7 @@ export class Receipts {
 }
 
 function isReceiptOf({ hash, number, body, state }: Block, index: number, receipt: any): boolean {
-  const { hash: transaction, call, sender, to, value } = body![index];
+  const { hash: transaction, sender, to, value } = body![index];
   const place = { transaction, block: { hash, number }, index };
   if (!isDeepStrictEqual({ ...receipt, ...place }, receipt)) return false;
   const result = state?.results.get(transaction);
@@ -97,10 +96,9 @@ function isReceiptOf({ hash, number, body, state }: Block, index: number, receip
   const transfers = receipt.events
     .filter(({ name }: any) => name === "Transfer")
     .map(({ fields }: any) => [idOf(fields.from), idOf(fields.to), BigInt(fields.amount)]);
-  const hasFailed = call === Call.Transfer && to !== sender && value! > 0n && !result.hasMoved;
   return (
     BigInt(receipt.fee) === result.fee &&
-    receipt.outcome === (hasFailed ? "failed" : "succeeded") &&
+    receipt.outcome === (result.hasFailed ? "failed" : "succeeded") &&
     isDeepStrictEqual(transfers, result.hasMoved ? [[sender, to, value]] : [])
   );
 }
