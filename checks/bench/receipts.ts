@@ -5,7 +5,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { on } from "node:events";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync, statSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import type { Node } from "../bugs/harness/node.js";
@@ -99,6 +99,28 @@ function cpuMicros({ process }: Node): number {
   return MICROS_PER_TICK * (Number(user) + Number(system));
 }
 
+/** What the validator spends on keeping events, which begins with pruning, after 256 s. */
+function keeping(): { micros: number; bytes: number; last: number } {
+  const tasks = `/proc/${validator.process!.pid}/task`;
+  const isPruner = (task: string) => readFileSync(`${tasks}/${task}/comm`, "utf8").startsWith("state-pruner");
+  const nanosOf = (task: string) => parseInt(readFileSync(`${tasks}/${task}/schedstat`, "utf8"));
+  const folder = `${validator.home}/data/chain/events`;
+  const files = readdirSync(folder).filter((name) => !name.startsWith("."));
+  return {
+    micros: readdirSync(tasks).filter(isPruner).reduce((sum, task) => sum + nanosOf(task) / 1000, 0),
+    last: Math.max(0, ...files.map((name) => Number(name.split("-")[1]))),
+    bytes: files.reduce((sum, name) => sum + statSync(`${folder}/${name}`).size, 0),
+  };
+}
+
+/** A feed of an account that has no events, from the first block. */
+async function blocksReadPerSecond(): Promise<number> {
+  const [began, last] = [performance.now(), await node.finalized()];
+  let cursor = "1-0";
+  while (parseInt(cursor) <= last) cursor = (await node.ask("tessera_events", [site.genesis], cursor)).next;
+  return (1000 * last) / (performance.now() - began);
+}
+
 await Promise.all([...jobs.keys()].map(hear));
 const began = Date.now();
 workers.forEach((worker) => worker.postMessage(began));
@@ -112,6 +134,7 @@ await sleep(5000);
 having("feeds", "office").forEach((index) => workers[index].postMessage("stop"));
 const following = await Promise.all(having("feeds", "office").map(hear));
 
+const kept = keeping();
 const sent = new Map<string, bigint>();
 for (const [to, amount] of paying.flatMap(({ totals }) => [...totals])) {
   sent.set(to, (sent.get(to) ?? 0n) + amount);
@@ -150,4 +173,11 @@ console.log(`retries ${paying.reduce((sum, { retries }) => sum + retries, 0)}`);
 console.log(
   `node ${(used[0] / SECONDS / 1e6).toFixed(2)} of ${quarter} cores, ${atNode} us a payment; validator ${atValidator} us`,
 );
+console.log(`history ${(await blocksReadPerSecond()).toFixed(0)} blocks/s`);
+if (kept.bytes > 0) {
+  const { micros, bytes, last } = kept;
+  const isKept = ({ block }: Sample) => numbers.get(block)! <= last;
+  const payments = paying.flatMap(({ samples }) => samples).filter(isKept).length;
+  console.log(`pruning ${(micros / payments).toFixed(2)} us and ${(bytes / payments).toFixed(0)} B a payment`);
+}
 process.exit(0);

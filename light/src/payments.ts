@@ -6,6 +6,7 @@ import { NodeError } from "./wire.js";
 
 const MAX_SOURCES = 128;
 const MAX_SET_ACCOUNTS = 10_000;
+const STILL_PAUSE_MILLIS = 200;
 const UNKNOWN_SET = 4008;
 
 export interface BlockName {
@@ -111,8 +112,11 @@ export class PaymentClient {
     const followed = new Followed(accounts);
     for (let cursor = from; ;) {
       const page = await this.nodes.attempt((call) => followed.page(call, cursor), signal);
+      const isStill = page.next === cursor;
       cursor = page.next;
       yield page;
+      // A node lets only so many calls of a connection wait, and answers the others at once.
+      if (isStill) await new Promise((done) => setTimeout(done, STILL_PAUSE_MILLIS));
     }
   }
 
