@@ -25,6 +25,7 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.WantTransactions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * N9, inward: takes up offers, each from one peer at a time, and hands arrivals to the pool. An
@@ -120,17 +121,26 @@ public final class TransactionFetch {
   /** A transaction is paid for on arrival, and the price comes back if the pool takes it. */
   public void pooled(RecentTransactions.Entry entry) {
     entry.holders.or(unwant(entry.transaction.shortId()));
-    Peer source = context.connections.get(entry.source);
-    if (source != null) {
+    if (refund(entry) instanceof Peer source) {
       offerSources.wasFirst(source);
       entry.isAbroad = source.isActive() && source.relays() && !source.route.asks();
+    }
+  }
+
+  /** A block may hold a transaction before the pool has judged it, and then it was no refusal. */
+  public void unpooled(RecentTransactions.Entry entry) {
+    unwant(entry.transaction.shortId());
+    refund(entry);
+  }
+
+  /** Gives the peer that had paid for it, if that is still connected. */
+  private @Nullable Peer refund(RecentTransactions.Entry entry) {
+    Peer source = context.connections.get(entry.source);
+    if (source != null) {
       source.account.refund(Budget.REFUSALS, Prices.ofValidating(entry.transaction));
     }
     entry.source = null;
-  }
-
-  public void unpooled(Transaction transaction) {
-    unwant(transaction.shortId());
+    return source;
   }
 
   /**
@@ -187,11 +197,19 @@ public final class TransactionFetch {
       entry.holders.set(peer.seat);
       return true;
     }
-    if (wanted.get(shortId) instanceof Wanted earlier && earlier.asked.peer.rank() <= peer.rank()) {
+    if (wanted.get(shortId) instanceof Wanted earlier && !overtakes(peer, earlier)) {
       earlier.others.set(peer.seat, !earlier.asked.peer.equals(peer));
       return true;
     }
     return false;
+  }
+
+  /** A peer that is better ranked is asked too, and so is an equal that would deliver sooner. */
+  private boolean overtakes(Peer peer, Wanted earlier) {
+    Peer asked = earlier.asked.peer;
+    return peer.rank() < asked.rank()
+        || (peer.rank() == asked.rank()
+            && peer.roundTrip.overtakes(asked.roundTrip, earlier.askedMillis, context.now()));
   }
 
   /** One from each peer in turn, for as long as there is room. */

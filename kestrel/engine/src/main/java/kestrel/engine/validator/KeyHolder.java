@@ -15,6 +15,7 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.Word;
 import kestrel.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +51,15 @@ public interface KeyHolder {
       List<Header> headers,
       List<Block> blocks,
       List<Heartbeat> heartbeats,
+      List<Word> words,
       List<Hello.Proof> proofs) {
     public static final Arrivals NONE =
-        new Arrivals(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+        new Arrivals(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** One whose lists can be added to. */
     public static Arrivals collecting() {
       return new Arrivals(
+          new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),
