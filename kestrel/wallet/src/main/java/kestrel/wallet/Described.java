@@ -7,7 +7,7 @@ import kestrel.protocol.scale.DecodeException;
 
 /** A value as its program's {@link Metadata} describes it. Asking for what it is not throws. */
 public sealed interface Described {
-  /** In their order. Fields with no names have "0", "1" and so on. A struct's variant is empty. */
+  /** Fields with no names have "0", "1" and so on. A struct's variant is empty. */
   record Fields(String variant, Map<String, Described> all) implements Described {
     @Override
     public Described field(String name) {
@@ -18,20 +18,7 @@ public sealed interface Described {
 
   record Elements(List<Described> elements) implements Described {}
 
-  /** {@code isWide} if its type has over 32 bits, whatever its value. */
-  record Amount(BigInteger number, boolean isWide) implements Described {}
-
-  record Flag(boolean isSet) implements Described {
-    @Override
-    public BigInteger number() {
-      return isSet ? BigInteger.ONE : BigInteger.ZERO;
-    }
-  }
-
-  record Text(byte[] bytes) implements Described {}
-
-  /** A value of a type that is named {@code AccountId32}. */
-  record Account(byte[] bytes) implements Described {}
+  record Amount(BigInteger number) implements Described {}
 
   record Bytes(byte[] bytes) implements Described {}
 

@@ -46,7 +46,7 @@ final class Exchange {
   private final Session session;
   private final RpcLimits limits;
   private final byte[] message;
-  private Response reply = new Response(false);
+  private Response reply;
   private @Nullable JsonNode parsed;
 
   /** The next calls, if they were admitted ahead with their group. */
@@ -67,6 +67,7 @@ final class Exchange {
     this.session = session;
     this.accepted = session.acceptedForRequest();
     this.limits = limits;
+    this.reply = new Response(false, limits.answerBytes());
     this.message = message;
   }
 
@@ -196,7 +197,7 @@ final class Exchange {
       fail(session.refuse(Refusal.BATCH_LENGTH, why));
     } else {
       batch = request;
-      reply = new Response(true);
+      reply = new Response(true, limits.answerBytes());
     }
     return batch != null;
   }
@@ -221,8 +222,7 @@ final class Exchange {
   private boolean answerNext(JsonNode requests) {
     JsonNode request = requests.get(answered);
     if (admitted.isEmpty() && reply.bytes() >= limits.answerBytes()) {
-      String why =
-          "the batch's answer is too large: the limit is " + limits.answerBytes() + " bytes";
+      String why = reply.whyTooLarge();
       add(
           request,
           Session.failure(Session.idOf(request), session.refuse(Refusal.ANSWER_SIZE, why)));

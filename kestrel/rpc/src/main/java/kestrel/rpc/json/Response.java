@@ -45,11 +45,13 @@ final class Response {
   }
 
   private final boolean isBatch;
+  private final int answerBytes;
   private final List<Part> parts = new ArrayList<>(1);
   private long bytes;
   private int holds;
 
-  Response(boolean isBatch) {
+  Response(boolean isBatch, int answerBytes) {
+    this.answerBytes = answerBytes;
     this.isBatch = isBatch;
   }
 
@@ -103,12 +105,22 @@ final class Response {
     }
   }
 
+  String whyTooLarge() {
+    return "the batch's answer is too large: the limit is " + answerBytes + " bytes";
+  }
+
   private Outgoing joined() {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
     for (Part part : parts) {
       if (part.answer.length() > 0) {
         answers.write(answers.size() == 0 ? '[' : ',');
-        answers.writeBytes(part.settled().toBytes());
+        // The length of a late result could not be counted when its call was made.
+        boolean isTooLate = part.lateResult != null && answers.size() >= answerBytes;
+        answers.writeBytes(
+            (isTooLate
+                    ? Session.failure(part.id, RpcError.invalidRequest(whyTooLarge()))
+                    : part.settled())
+                .toBytes());
       }
     }
     if (answers.size() > 0) {

@@ -100,6 +100,8 @@ class RpcServerTest {
           arguments.waitBriefly();
           return askedFor.add(arguments.number(0, 9_999)) ? "at once" : "waited";
         });
+    methods.add("late", _ -> release.thenApply(_ -> SHARED));
+    methods.add("release", _ -> release.complete(Optional.empty()));
     methods.addFeed(
         "sub",
         "unsub",
@@ -122,6 +124,17 @@ class RpcServerTest {
   void stop() {
     server.close();
     client.shutdownNow();
+  }
+
+  @Test
+  void resultsThatComeLateCannotMakeABatchPassItsLimit() throws Exception {
+    int fitting = RpcLimits.DEFAULT.answerBytes() / SHARED.length();
+    String late = (call("late", "") + ",").repeat(fitting + 5);
+
+    JsonNode answers = post("[" + late + call("release", "") + "]");
+    assertThat(answers.get(fitting - 1).has("result")).isTrue();
+    assertThat(answers.get(fitting + 1).at("/error/data").asString()).contains("too large");
+    assertThat(answers.get(fitting + 5).get("result").booleanValue()).isTrue();
   }
 
   @Test
