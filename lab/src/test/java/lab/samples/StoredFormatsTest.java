@@ -53,7 +53,8 @@ class StoredFormatsTest {
         assertThat(SampleNetwork.call(node, "tessera_status").get("divergence").isNull()).isTrue();
       }
       assertOldReceipts(
-          network.nodes("kestrel").getFirst(), expected.at("/nodes/kestrel-0/finalized/number").asLong());
+          network.nodes("kestrel").getFirst(),
+          expected.at("/nodes/kestrel-0/finalized/number").asLong());
     }
   }
 
@@ -69,7 +70,8 @@ class StoredFormatsTest {
     for (JsonNode receipt : receipts) {
       assertThat(receipt.get("outcome").asString()).isIn("succeeded", "failed");
       List<String> payer = List.of(receipt.findValue("who").asString());
-      JsonNode page = SampleNetwork.call(node, "tessera_events", payer, receipt.at("/block/number"));
+      JsonNode page =
+          SampleNetwork.call(node, "tessera_events", payer, receipt.at("/block/number"));
       assertThat(page.findValues("transaction")).contains(receipt.get("transaction"));
     }
   }

@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 
@@ -46,8 +47,15 @@ final class AccountSet {
     return (int) (sum >>> Integer.SIZE);
   }
 
-  boolean contains(int fingerprint, byte[] bytes, int start) {
-    return places[placeOf(fingerprint, bytes, start)] != 0;
+  /** Tells the start of each of those accounts that is in this set. */
+  void findAll(int[] fingerprints, byte[] bytes, int[] starts, IntConsumer found) {
+    int mask = places.length - 1;
+    for (int i = 0; i < fingerprints.length; i++) {
+      if (places[fingerprints[i] & mask] != 0
+          && places[placeOf(fingerprints[i], bytes, starts[i])] != 0) {
+        found.accept(starts[i]);
+      }
+    }
   }
 
   /** The account's place, or the empty one that would be its. */

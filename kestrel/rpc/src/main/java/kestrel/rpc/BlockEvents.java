@@ -1,20 +1,29 @@
 package kestrel.rpc;
 
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.rpc.json.Encoded;
 import kestrel.wallet.EventRecords;
 import org.jspecify.annotations.Nullable;
 
 /** A block's events, ready for thousands of receipts and feeds. Any thread may use it. */
 final class BlockEvents {
+  /** A receipt is shared once it takes more than the wait for it does. */
+  private static final int SHARED_FROM_BYTES = 2048;
+
   final Header header;
+
+  /** As JSON. */
+  final String name;
 
   /** Null if the program does not describe them, or not truly. */
   final @Nullable EventRecords records;
@@ -25,10 +34,12 @@ final class BlockEvents {
   private final Supplier<Block> body;
   private @Nullable List<Hash> hashes;
   private final Map<Hash, Integer> indexes = new HashMap<>();
+  private final Map<Hash, WeakReference<Encoded>> shared = new ConcurrentHashMap<>();
 
   /** The body is read only if a hash is needed, which a feed that finds nothing does not. */
   BlockEvents(Header header, @Nullable EventRecords records, Supplier<Block> body) {
     this.header = header;
+    this.name = Encoded.of(new BlockName(header)).toString();
     this.records = records;
     this.body = body;
     this.fingerprints =
@@ -48,7 +59,7 @@ final class BlockEvents {
   }
 
   /** For one that the block holds. */
-  synchronized int indexOf(Hash transaction) {
+  private synchronized int indexOf(Hash transaction) {
     if (indexes.isEmpty()) {
       List<Hash> all = hashes();
       for (int index = 0; index < all.size(); index++) {
@@ -63,7 +74,20 @@ final class BlockEvents {
   }
 
   Receipt receipt(int index) {
-    return Receipt.of(hashes().get(index), header, index, records);
+    return Receipt.of(hashes().get(index), this, index);
+  }
+
+  /** Anybody may wait many times over for one long receipt, and then all hold the same bytes. */
+  Encoded receipt(Hash transaction) {
+    if (shared.get(transaction) instanceof WeakReference<Encoded> held
+        && held.get() instanceof Encoded receipt) {
+      return receipt;
+    }
+    Encoded receipt = Receipt.of(transaction, this, indexOf(transaction)).encoded();
+    if (receipt.length() >= SHARED_FROM_BYTES) {
+      shared.put(transaction, new WeakReference<>(receipt));
+    }
+    return receipt;
   }
 
   /** About what it takes in memory, once the hashes are read. */

@@ -11,6 +11,7 @@ import kestrel.rpc.json.Methods;
 import kestrel.store.api.PrunedState;
 import kestrel.store.api.TransactionSearch;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.RawValue;
 
 /** Hashes, headers, blocks and justifications (R1). */
 record BlockMethods(
@@ -19,7 +20,7 @@ record BlockMethods(
 
   record Inclusion(String block, long number, int index) {}
 
-  record Searched(long searchedFrom, long searchedTo, @Nullable Receipt receipt) {}
+  record Searched(long searchedFrom, long searchedTo, @Nullable RawValue receipt) {}
 
   void addTo(Methods methods) {
     methods.add("chain_getBlockHash", this::blockHash);
@@ -102,7 +103,7 @@ record BlockMethods(
         search.searchedFrom,
         search.searchedTo,
         search.found instanceof Inclusion(_, long number, int index)
-            ? events.receipt(view.finalizedHeader(number), index)
+            ? events.receipt(view.finalizedHeader(number), index).field()
             : null);
   }
 

@@ -1,15 +1,14 @@
 package kestrel.rpc;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Encoded;
@@ -42,16 +41,6 @@ final class EventFeed {
 
   /** More than a record grows by as JSON, with its block and its transaction. */
   private static final int JSON_GROWTH = 16;
-
-  record Item(
-      String id,
-      BlockName block,
-      @Nullable String transaction,
-      String pallet,
-      String name,
-      Map<String, Object> fields) {}
-
-  record Page(List<Item> events, String next, long finalized) {}
 
   private final ChainView view;
   private final EventReader events;
@@ -94,8 +83,7 @@ final class EventFeed {
     long finalized = view.caughtUp().finalized().number();
     if (!arguments.has(1)) {
       view.requireKeepingUp(presentSlot.getAsLong());
-      return Encoded.of(
-          new Page(List.of(), new EventCursor(finalized + 1, 0).toString(), finalized));
+      return new Scan(followed, new EventCursor(finalized + 1, 0), limit).page(finalized);
     }
     EventCursor from =
         arguments.isNumber(1)
@@ -103,7 +91,7 @@ final class EventFeed {
             : arguments.parsed(1, EventCursor::parse);
     Scan scan = new Scan(followed, from.block() == 0 ? from.nextBlock() : from, limit);
     scan.readTo(finalized);
-    if (scan.items.isEmpty() && scan.next.block() > finalized) {
+    if (scan.count == 0 && scan.next.block() > finalized) {
       if (from.block() > finalized) {
         view.requireKeepingUp(presentSlot.getAsLong());
       }
@@ -111,7 +99,7 @@ final class EventFeed {
         arguments.waitBriefly(newsAfter(finalized));
       }
     }
-    return Encoded.of(new Page(scan.items, scan.next.toString(), finalized));
+    return scan.page(finalized);
   }
 
   private List<AccountSet> followedIn(Arguments arguments) {
@@ -169,9 +157,10 @@ final class EventFeed {
 
   /** The making of one page. */
   private final class Scan {
-    final List<Item> items = new ArrayList<>();
+    int count;
     EventCursor next;
 
+    private final StringBuilder json = new StringBuilder("{\"events\":[");
     private final List<AccountSet> followed;
     private final long limit;
     private int bytes;
@@ -189,30 +178,26 @@ final class EventFeed {
       while (next.block() <= finalized
           && !isFull()
           && (next.block() == first || System.nanoTime() - startNanos < PAGE_NANOS)) {
-        int before = items.size();
+        int before = json.length();
         try {
           readBlock();
         } catch (RpcError error) {
           if (next.block() == first) {
             throw error;
           }
-          items.subList(before, items.size()).clear();
+          json.setLength(before);
           return;
         }
       }
     }
 
     private boolean isFull() {
-      return items.size() >= limit || bytes >= pageBytes;
+      return count >= limit || bytes >= pageBytes;
     }
 
     private void readBlock() {
       long number = next.block();
-      Header header =
-          view.store().blocks().finalizedHash(number) instanceof Hash hash
-              ? view.store().blocks().header(hash)
-              : null;
-      BlockEvents block = header == null ? null : events.of(header);
+      BlockEvents block = events.ofFinalized(number);
       if (block == null) {
         throw Errors.noEvents(number);
       }
@@ -229,44 +214,41 @@ final class EventFeed {
         throw new DecodeException("no description");
       }
       int[] starts = records.accountStarts();
-      int unread = next.record();
-      for (int i = 0; i < starts.length; i++) {
-        if (isFollowed(block.fingerprints[i], records.bytes(), starts[i])) {
-          int record = records.recordAt(starts[i]);
-          if (record >= unread) {
-            if (isFull()) {
-              return new EventCursor(next.block(), record);
-            }
-            add(block, records, record);
-            unread = record + 1;
-          }
+      BitSet found = new BitSet();
+      for (AccountSet set : followed) {
+        set.findAll(
+            block.fingerprints,
+            records.bytes(),
+            starts,
+            start -> found.set(records.recordAt(start)));
+      }
+      for (int record = found.nextSetBit(next.record());
+          record >= 0;
+          record = found.nextSetBit(record + 1)) {
+        if (isFull()) {
+          return new EventCursor(next.block(), record);
         }
+        add(block, records, record);
       }
       return next.nextBlock();
     }
 
-    private boolean isFollowed(int fingerprint, byte[] pages, int start) {
-      for (int i = 0; i < followed.size(); i++) {
-        if (followed.get(i).contains(fingerprint, pages, start)) {
-          return true;
-        }
-      }
-      return false;
-    }
-
     private void add(BlockEvents block, EventRecords records, int record) {
-      EventJson event = new EventJson(records.read(record));
       int index = records.transactionOf(record);
       boolean isSent = index != EventRecords.OF_BLOCK && index < block.hashes().size();
-      items.add(
-          new Item(
-              new EventCursor(next.block(), record).toString(),
-              new BlockName(block.header),
-              isSent ? block.hashes().get(index).toString() : null,
-              event.pallet(),
-              event.name(),
-              event.fields()));
+      json.append(count == 0 ? "{" : ",{");
+      json.append("\"id\":\"").append(new EventCursor(next.block(), record));
+      json.append("\",\"block\":").append(block.name).append(",\"transaction\":");
+      json.append(isSent ? "\"" + block.hashes().get(index) + "\"," : "null,");
+      records.event(record).writeJson(json, Ss58::of);
+      json.append('}');
+      count++;
       bytes += records.lengthOf(record);
+    }
+
+    Encoded page(long finalized) {
+      json.append("],\"next\":\"").append(next).append("\",\"finalized\":").append(finalized);
+      return Encoded.ofJson(json.append('}').toString());
     }
   }
 }

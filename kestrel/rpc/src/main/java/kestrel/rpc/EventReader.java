@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import kestrel.chain.RecentBlockCache;
 import kestrel.crypto.Hash;
 import kestrel.execution.host.Substitutes;
@@ -12,6 +13,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.rpc.json.Encoded;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.WasmModule;
 import kestrel.store.Store;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class EventReader {
   private static final Logger log = LoggerFactory.getLogger(EventReader.class);
   private static final long HELD_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 32 << 20);
+  private static final int LATEST_BLOCKS = 8;
   private static final int HELD_PROGRAMS = 16;
   private static final int METADATA_FORMAT = 14;
 
@@ -43,6 +46,11 @@ final class EventReader {
   private final Map<Hash, Optional<Metadata>> programs =
       Collections.synchronizedMap(new BoundedMap<>(HELD_PROGRAMS));
   private final LinkedHashMap<Hash, Entry> held = new LinkedHashMap<>(64, 0.75f, true);
+
+  /** The last few finalized blocks, by number. No reader of history pushes these out. */
+  private final AtomicReferenceArray<@Nullable BlockEvents> latest =
+      new AtomicReferenceArray<>(LATEST_BLOCKS);
+
   private long heldBytes;
   private volatile String lastDamage = "";
 
@@ -61,7 +69,7 @@ final class EventReader {
   }
 
   /** For a block that holds the transaction. It may have lost, or been forgotten, since. */
-  Receipt receipt(Hash block, Hash transaction) {
+  Encoded receipt(Hash block, Hash transaction) {
     BlockEvents events = ifHeld(block);
     if (events == null) {
       Header header = blocks.header(block);
@@ -73,7 +81,7 @@ final class EventReader {
         throw Errors.noReceipt(header.number());
       }
     }
-    return events.receipt(events.indexOf(transaction));
+    return events.receipt(transaction);
   }
 
   private @Nullable BlockEvents ifHeld(Hash block) {
@@ -87,6 +95,19 @@ final class EventReader {
     synchronized (entry) {
       return entry.events;
     }
+  }
+
+  /** For a block at or below F. Null if this node does not have them. */
+  @Nullable BlockEvents ofFinalized(long number) {
+    int place = (int) (number % LATEST_BLOCKS);
+    if (latest.get(place) instanceof BlockEvents known && known.header.number() == number) {
+      return known;
+    }
+    BlockEvents events = blocks.finalizedAt(number) instanceof Header header ? of(header) : null;
+    if (number > store.finalized().number() - LATEST_BLOCKS) {
+      latest.set(place, events);
+    }
+    return events;
   }
 
   /** Null if this node does not have them. */

@@ -10,6 +10,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Methods;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.RawValue;
 
 /** What became of a sender's nonce (R1.2), and its receipt (R6.2). */
 record NonceFates(ChainView view, BlockImporter importer, NonceIndex index, EventReader events) {
@@ -23,7 +24,7 @@ record NonceFates(ChainView view, BlockImporter importer, NonceIndex index, Even
       int index,
       String outcome) {}
 
-  record ByNonce(BlockName finalized, @Nullable Receipt receipt) {}
+  record ByNonce(BlockName finalized, @Nullable RawValue receipt) {}
 
   void addTo(Methods methods) {
     methods.add("tessera_nonceFate", this::fate);
@@ -42,7 +43,7 @@ record NonceFates(ChainView view, BlockImporter importer, NonceIndex index, Even
         new BlockName(use.block()),
         use.index(),
         events.of(use.block()) instanceof BlockEvents known
-            ? Receipt.of(use.transaction(), use.block(), use.index(), known.records).outcome()
+            ? Receipt.of(use.transaction(), known, use.index()).outcome()
             : Receipt.UNKNOWN);
   }
 
@@ -51,7 +52,7 @@ record NonceFates(ChainView view, BlockImporter importer, NonceIndex index, Even
     return new ByNonce(
         new BlockName(finalized),
         useOf(arguments, finalized) instanceof NonceIndex.By use
-            ? events.receipt(use.block(), use.index())
+            ? events.receipt(use.block(), use.index()).field()
             : null);
   }
 

@@ -1,58 +1,73 @@
 package kestrel.rpc;
 
-import java.util.List;
 import java.util.Optional;
 import kestrel.crypto.Hash;
-import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.rpc.json.Encoded;
 import kestrel.wallet.Described;
 import kestrel.wallet.EventRecords;
-import kestrel.wallet.EventRecords.Event;
 import kestrel.wallet.Metadata;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.RawValue;
 
 /** What a transaction did (R6.2). */
-record Receipt(
-    String transaction,
-    BlockName block,
-    int index,
-    String outcome,
-    @Nullable String error,
-    @Nullable String fee,
-    @Nullable List<EventJson> events) {
+record Receipt(String outcome, String json) {
   static final String UNKNOWN = "unknown";
 
   /** With no records, or none that decode, all that is known is that it ran. */
-  static Receipt of(Hash transaction, Header block, int index, @Nullable EventRecords records) {
-    String hash = transaction.toString();
+  static Receipt of(Hash transaction, BlockEvents block, int index) {
+    StringBuilder out = new StringBuilder(1024);
+    out.append("{\"transaction\":\"").append(transaction).append("\",\"block\":");
+    out.append(block.name).append(",\"index\":").append(index);
+    int start = out.length();
     try {
-      if (records != null) {
-        return of(hash, new BlockName(block), index, records.of(index), records.metadata());
+      if (block.records instanceof EventRecords records) {
+        return new Receipt(writeEvents(records, index, out), out.toString());
       }
     } catch (DecodeException _) {
       // The program's own description is wrong, which the answer shows by giving no events.
+      out.setLength(start);
     }
-    return new Receipt(hash, new BlockName(block), index, UNKNOWN, null, null, null);
+    out.append(",\"outcome\":\"unknown\",\"error\":null,\"fee\":null,\"events\":null}");
+    return new Receipt(UNKNOWN, out.toString());
   }
 
-  private static Receipt of(
-      String hash, BlockName block, int index, List<Event> events, Metadata metadata) {
+  Encoded encoded() {
+    return Encoded.ofJson(json);
+  }
+
+  /** For a field of another answer. */
+  RawValue field() {
+    return new RawValue(json);
+  }
+
+  /** Gives the outcome. */
+  private static String writeEvents(EventRecords records, int index, StringBuilder out) {
     String outcome = UNKNOWN;
     String error = null;
-    String fee = null;
-    for (Event event : events) {
+    Described fee = null;
+    int[] own = records.of(index);
+    for (int record : own) {
+      EventRecords.Event event = records.event(record);
       if (event.is("System", "ExtrinsicSuccess")) {
         outcome = "succeeded";
       } else if (event.is("System", "ExtrinsicFailed")) {
         outcome = "failed";
-        error = errorName(event.fields().all().get("dispatch_error"), metadata);
-      } else if (event.is("TransactionPayment", "TransactionFeePaid")
-          && event.fields().all().get("actual_fee") instanceof Described.Amount paid) {
-        fee = EventJson.decimal(paid.number());
+        error = errorName(event.field("dispatch_error"), records.metadata());
+      } else if (event.is("TransactionPayment", "TransactionFeePaid")) {
+        fee = event.field("actual_fee");
       }
     }
-    return new Receipt(
-        hash, block, index, outcome, error, fee, events.stream().map(EventJson::new).toList());
+    out.append(",\"outcome\":\"").append(outcome).append("\",\"error\":");
+    out.append(error == null ? "null" : Encoded.of(error).toString()).append(",\"fee\":");
+    out.append(fee instanceof Described.Amount paid ? "\"" + paid.number() + "\"" : "null");
+    out.append(",\"events\":[");
+    for (int record : own) {
+      records.event(record).writeJson(out.append(record == own[0] ? "{" : ",{"), Ss58::of);
+      out.append('}');
+    }
+    out.append("]}");
+    return outcome;
   }
 
   private static @Nullable String errorName(@Nullable Described error, Metadata metadata) {

@@ -75,7 +75,7 @@ final class ReceiptWaits {
       taken = submissions.submit(arguments, offer, new HashSet<>());
     } catch (RpcError error) {
       if (error.code() == Errors.REFUSED && ifDecided(transaction) instanceof Receipt receipt) {
-        return receipt;
+        return receipt.encoded();
       }
       throw error;
     }
@@ -83,7 +83,7 @@ final class ReceiptWaits {
       // It is refused for now, as one is whose era has ended since it ran.
       try {
         if (ifDecided(transaction) instanceof Receipt receipt) {
-          return receipt;
+          return receipt.encoded();
         }
       } catch (RpcError decided) {
         wait.unwatch();
@@ -192,7 +192,7 @@ final class ReceiptWaits {
     private Encoded prepare(Hash block) {
       Prepared ready = prepared;
       if (ready == null || !ready.block.equals(block)) {
-        ready = new Prepared(block, Encoded.of(events.receipt(block, transaction.hash())));
+        ready = new Prepared(block, events.receipt(block, transaction.hash()));
         prepared = ready;
       }
       return ready.receipt;

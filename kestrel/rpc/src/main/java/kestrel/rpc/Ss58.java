@@ -5,6 +5,7 @@ import java.util.Arrays;
 import kestrel.crypto.Blake2b;
 import kestrel.crypto.Key;
 import kestrel.protocol.scale.ScaleWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Addresses as wallets write them: base 58 of a network prefix, the key and a checksum. */
 public final class Ss58 {
@@ -20,6 +21,13 @@ public final class Ss58 {
 
   /** A zero, to make whole words; the prefix; the key; and the checksum. */
   private static final int BYTES = 2 + Key.BYTES + 2;
+
+  private record Written(byte[] key, String address) {}
+
+  /**
+   * A receipt names its sender twice, and feeds name the same accounts again. Races are harmless.
+   */
+  private static final @Nullable Written[] RECENT = new Written[1 << 13];
 
   private Ss58() {}
 
@@ -43,9 +51,20 @@ public final class Ss58 {
     return of(account.toBytes());
   }
 
+  /** It keeps the array. */
   static String of(byte[] key) {
+    int place = Arrays.hashCode(key) & (RECENT.length - 1);
+    if (RECENT[place] instanceof Written known && Arrays.equals(known.key, key)) {
+      return known.address;
+    }
+    String address = toBase58(bytesOf(key));
+    RECENT[place] = new Written(key, address);
+    return address;
+  }
+
+  private static String toBase58(byte[] bytes) {
     int[] words = new int[BYTES / Integer.BYTES];
-    ByteBuffer.wrap(bytesOf(key)).asIntBuffer().get(words);
+    ByteBuffer.wrap(bytes).asIntBuffer().get(words);
     char[] text = new char[LENGTH];
     for (int end = LENGTH; end > 0; end -= DIGITS_AT_ONCE) {
       long rest = 0;

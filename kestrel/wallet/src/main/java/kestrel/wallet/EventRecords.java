@@ -3,12 +3,15 @@ package kestrel.wallet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.wallet.TypeTable.Field;
+import kestrel.wallet.TypeTable.Variant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One block's events, under any program that describes them (R6.1). One pass finds where each
@@ -18,9 +21,33 @@ public final class EventRecords {
   /** In the place of a transaction's index, for an event of the block itself. */
   public static final int OF_BLOCK = -1;
 
-  public record Event(String pallet, String name, Described.Fields fields) {
+  /** One record's event, of which only the names have been read. */
+  public final class Event {
+    private final Variant pallet;
+    private final Variant kind;
+    private final int fieldsStart;
+
+    private Event(Variant pallet, Variant kind, int fieldsStart) {
+      this.pallet = pallet;
+      this.kind = kind;
+      this.fieldsStart = fieldsStart;
+    }
+
     public boolean is(String palletName, String eventName) {
-      return pallet.equals(palletName) && name.equals(eventName);
+      return pallet.name().equals(palletName) && kind.name().equals(eventName);
+    }
+
+    public @Nullable Described field(String name) {
+      ScaleReader in = readerAt(fieldsStart);
+      return metadata.types().skipTo(name, kind.fields(), in) instanceof Field field
+          ? metadata.types().read(field.type(), in)
+          : null;
+    }
+
+    /** Writes the fields {@code pallet}, {@code name} and {@code fields} of an open object. */
+    public void writeJson(StringBuilder out, Function<byte[], String> addressOf) {
+      out.append("\"pallet\":").append(pallet.quotedName()).append(',');
+      new ValueJson(metadata.types(), addressOf, out).writeVariant(kind, readerAt(fieldsStart));
     }
   }
 
@@ -130,22 +157,36 @@ public final class EventRecords {
     return transactions[record];
   }
 
-  public List<Event> of(int transaction) {
+  /** A transaction's records, in order. */
+  public int[] of(int transaction) {
     int first = transaction < firstOf.length ? firstOf[transaction] : NONE;
-    return IntStream.iterate(first, record -> record != NONE, record -> nextOf[record])
-        .mapToObj(this::read)
-        .toList();
+    int count = 0;
+    for (int record = first; record != NONE; record = nextOf[record]) {
+      count++;
+    }
+    int[] records = new int[count];
+    for (int i = 0; i < count; i++) {
+      records[i] = i == 0 ? first : nextOf[records[i - 1]];
+    }
+    return records;
   }
 
   /**
    * @throws DecodeException unless its {@code event} is a pallet's variant of a variant
    */
-  public Event read(int record) {
-    Described pallet = metadata.types().read(recordType, readerAt(starts[record])).field("event");
-    if (pallet.field("0") instanceof Described.Fields event) {
-      return new Event(pallet.variant(), event.variant(), event);
+  public Event event(int record) {
+    TypeTable types = metadata.types();
+    ScaleReader in = readerAt(starts[record]);
+    if (types.get(recordType) instanceof TypeTable.Struct(List<Field> fields)
+        && types.skipTo("event", fields, in) instanceof Field event
+        && types.get(event.type()) instanceof TypeTable.Choice pallets) {
+      Variant pallet = pallets.next(in);
+      if (pallet.fields().size() == 1
+          && types.get(pallet.fields().getFirst().type()) instanceof TypeTable.Choice kinds) {
+        return new Event(pallet, kinds.next(in), in.position());
+      }
     }
-    throw new DecodeException("an event of " + pallet.variant() + " is no variant");
+    throw new DecodeException("a record holds no pallet's event");
   }
 
   private static final class Positions implements IntConsumer {

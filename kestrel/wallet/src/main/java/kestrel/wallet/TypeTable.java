@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,15 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The types that a program's {@link Metadata} defines, and the reading of a value by one. */
 final class TypeTable {
-  private sealed interface Type {}
+  sealed interface Type {}
 
-  private record Field(@Nullable String name, long type) {}
+  record Field(@Nullable String name, @Nullable String quotedName, long type) {
+    Field(@Nullable String name, long type) {
+      this(name, name == null ? null : ValueJson.quoted(name), type);
+    }
+  }
 
-  private record Struct(List<Field> fields) implements Type {}
+  record Struct(List<Field> fields) implements Type {}
 
-  private record Variant(String name, List<Field> fields, int index) {}
+  record Variant(String name, String quotedName, List<Field> fields, int index) {
+    Variant(String name, List<Field> fields, int index) {
+      this(name, ValueJson.quoted(name), fields, index);
+    }
+  }
 
-  private record Choice(@Nullable Variant[] byIndex) implements Type {
+  record Choice(@Nullable Variant[] byIndex) implements Type {
     Choice(List<Variant> variants) {
       this(new Variant[256]);
       variants.reversed().forEach(each -> byIndex[each.index] = each);
@@ -39,15 +47,15 @@ final class TypeTable {
     }
   }
 
-  private record Account() implements Type {}
+  record Account() implements Type {}
 
   /** With no length, each value opens with its own. */
-  private record Sequence(@Nullable Long length, long element) implements Type {}
+  record Sequence(@Nullable Long length, long element) implements Type {}
 
-  private record Compact() implements Type {}
+  record Compact() implements Type {}
 
   /** In the order of their indexes. */
-  private enum Primitive implements Type {
+  enum Primitive implements Type {
     BOOL(1),
     CHAR(4),
     STR(0),
@@ -68,6 +76,10 @@ final class TypeTable {
 
     Primitive(int bytes) {
       this.bytes = bytes;
+    }
+
+    BigInteger read(ScaleReader in) {
+      return number(in.raw(bytes), compareTo(I8) >= 0);
     }
   }
 
@@ -136,6 +148,26 @@ final class TypeTable {
         : Optional.empty();
   }
 
+  Type get(long id) {
+    return types.get((int) id);
+  }
+
+  /** Such a struct stands for its one field. */
+  static boolean isWrapper(List<Field> fields) {
+    return fields.size() == 1 && fields.getFirst().name() == null;
+  }
+
+  /** Passes over the fields before the one of this name. Null if there is none. */
+  @Nullable Field skipTo(String name, List<Field> fields, ScaleReader in) {
+    for (Field field : fields) {
+      if (name.equals(field.name)) {
+        return field;
+      }
+      skip(field.type, in, _ -> {}, 0);
+    }
+    return null;
+  }
+
   /** The type of the elements of a list. */
   long elementOf(long id) {
     if (types.get((int) id) instanceof Sequence(Long length, long element) && length == null) {
@@ -175,7 +207,7 @@ final class TypeTable {
   }
 
   /** Elements that take no bytes could otherwise be countless. */
-  private static long lengthOf(@Nullable Long fixed, ScaleReader in) {
+  static long lengthOf(@Nullable Long fixed, ScaleReader in) {
     long length = fixed == null ? in.compact() : fixed;
     if (length > in.remaining()) {
       throw new DecodeException("a list is longer than the input");
@@ -186,22 +218,16 @@ final class TypeTable {
   Described read(long id, ScaleReader in) {
     return switch (types.get((int) id)) {
       case Struct(List<Field> fields) ->
-          fields.size() == 1 && fields.getFirst().name() == null
-              ? read(fields.getFirst().type(), in)
-              : readRecord("", fields, in);
+          isWrapper(fields) ? read(fields.getFirst().type(), in) : readRecord("", fields, in);
       case Choice choice -> {
         Variant variant = choice.next(in);
         yield readRecord(variant.name(), variant.fields(), in);
       }
       case Sequence(Long length, long element) -> readSequence(lengthOf(length, in), element, in);
-      case Account _ -> new Described.Account(in.raw(Key.BYTES));
+      case Account _ -> new Described.Bytes(in.raw(Key.BYTES));
       case Compact _ -> readCompact(in);
-      case Primitive.STR -> new Described.Text(in.bytes());
-      case Primitive.BOOL -> new Described.Flag(in.u8() != 0);
-      case Primitive integer ->
-          new Described.Amount(
-              number(in.raw(integer.bytes), integer.name().startsWith("I")),
-              integer.bytes > Integer.BYTES);
+      case Primitive.STR -> new Described.Bytes(in.bytes());
+      case Primitive integer -> new Described.Amount(integer.read(in));
     };
   }
 
@@ -241,7 +267,7 @@ final class TypeTable {
   }
 
   private Described readRecord(String variant, List<Field> fields, ScaleReader in) {
-    Map<String, Described> values = new LinkedHashMap<>();
+    Map<String, Described> values = new HashMap<>();
     for (Field field : fields) {
       String name = field.name() == null ? String.valueOf(values.size()) : field.name();
       values.put(name, read(field.type(), in));
@@ -261,13 +287,12 @@ final class TypeTable {
   }
 
   /** Of any width, where the protocol's own have at most 64 bits. */
-  private static Described readCompact(ScaleReader in) {
+  static Described readCompact(ScaleReader in) {
     int start = in.position();
     int first = in.u8();
     byte[] rest = in.raw(bytesAfter(first));
     return new Described.Amount(
-        (first & 3) == 3 ? number(rest, false) : number(in.since(start), false).shiftRight(2),
-        true);
+        (first & 3) == 3 ? number(rest, false) : number(in.since(start), false).shiftRight(2));
   }
 
   /** The length of the rest of a compact number that begins with this byte. */
@@ -276,6 +301,18 @@ final class TypeTable {
   }
 
   private static BigInteger number(byte[] littleEndian, boolean isSigned) {
+    int length = littleEndian.length;
+    while (length > 0 && littleEndian[length - 1] == 0) {
+      length--;
+    }
+    // Nearly all are small, and not negative.
+    if (length < Math.min(Long.BYTES, littleEndian.length)) {
+      long value = 0;
+      while (length > 0) {
+        value = value << Byte.SIZE | (littleEndian[--length] & 0xff);
+      }
+      return BigInteger.valueOf(value);
+    }
     byte[] bytes = new byte[littleEndian.length];
     for (int i = 0; i < bytes.length; i++) {
       bytes[i] = littleEndian[bytes.length - 1 - i];

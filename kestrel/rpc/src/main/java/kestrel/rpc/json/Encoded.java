@@ -24,6 +24,11 @@ public final class Encoded {
     return new Encoded(Session.JSON.writeValueAsBytes(value));
   }
 
+  /** The text must be one JSON value. */
+  public static Encoded ofJson(String text) {
+    return new Encoded(text.getBytes(StandardCharsets.UTF_8));
+  }
+
   /** The string of {@code 0x} and hex, written in one pass. */
   public static Encoded hex(byte[] bytes) {
     byte[] json = new byte[2 * bytes.length + 4];
@@ -40,6 +45,11 @@ public final class Encoded {
 
   public Hash hash() {
     return Hash.of(json);
+  }
+
+  @Override
+  public String toString() {
+    return new String(json, StandardCharsets.UTF_8);
   }
 
   public int length() {
