@@ -102,12 +102,15 @@ function cpuMicros({ process }: Node): number {
 /** What the validator spends on keeping events, which begins with pruning, after 256 s. */
 function keeping(): { micros: number; bytes: number; last: number } {
   const tasks = `/proc/${validator.process!.pid}/task`;
-  const isPruner = (task: string) => readFileSync(`${tasks}/${task}/comm`, "utf8").startsWith("state-pruner");
+  const isPruner = (task: string) =>
+    readFileSync(`${tasks}/${task}/comm`, "utf8").startsWith("state-pruner");
   const nanosOf = (task: string) => parseInt(readFileSync(`${tasks}/${task}/schedstat`, "utf8"));
   const folder = `${validator.home}/data/chain/events`;
   const files = readdirSync(folder).filter((name) => !name.startsWith("."));
   return {
-    micros: readdirSync(tasks).filter(isPruner).reduce((sum, task) => sum + nanosOf(task) / 1000, 0),
+    micros: readdirSync(tasks)
+      .filter(isPruner)
+      .reduce((sum, task) => sum + nanosOf(task) / 1000, 0),
     last: Math.max(0, ...files.map((name) => Number(name.split("-")[1]))),
     bytes: files.reduce((sum, name) => sum + statSync(`${folder}/${name}`).size, 0),
   };
@@ -117,7 +120,8 @@ function keeping(): { micros: number; bytes: number; last: number } {
 async function blocksReadPerSecond(): Promise<number> {
   const [began, last] = [performance.now(), await node.finalized()];
   let cursor = "1-0";
-  while (parseInt(cursor) <= last) cursor = (await node.ask("tessera_events", [site.genesis], cursor)).next;
+  while (parseInt(cursor) <= last)
+    cursor = (await node.ask("tessera_events", [site.genesis], cursor)).next;
   return (1000 * last) / (performance.now() - began);
 }
 
@@ -178,6 +182,8 @@ if (kept.bytes > 0) {
   const { micros, bytes, last } = kept;
   const isKept = ({ block }: Sample) => numbers.get(block)! <= last;
   const payments = paying.flatMap(({ samples }) => samples).filter(isKept).length;
-  console.log(`pruning ${(micros / payments).toFixed(2)} us and ${(bytes / payments).toFixed(0)} B a payment`);
+  console.log(
+    `pruning ${(micros / payments).toFixed(2)} us and ${(bytes / payments).toFixed(0)} B a payment`,
+  );
 }
 process.exit(0);
