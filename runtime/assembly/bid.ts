@@ -77,7 +77,8 @@ export class Bid {
   priority(): u64 {
     const level = this.level();
     if (this.fuel.isPayment) return halves(level + LEAD, level);
-    if (this.fuel.weight > TRANSFER_FUEL) return halves(level, level + (this.isCurrent() ? LEAD : 0));
+    if (this.fuel.weight > TRANSFER_FUEL)
+      return halves(level, level + (this.isCurrent() ? LEAD : 0));
     const behind = max(level, LEAD) - LEAD;
     return halves(behind, behind);
   }

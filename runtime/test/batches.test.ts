@@ -130,7 +130,9 @@ test("a batch can look up no more accounts for its fuel than one of transfers", 
   const pay = (id: Uint8Array, value: number) => balances.transferKeepAlive(id, value);
   const least = fuelOf(utility.forceBatch([pay(bob.id, 1)]));
   assert.ok(fuelOf(utility.forceBatch([pay(carol.id, 1)])) >= least);
-  assert.ok(fuelOf(utility.batchAll([multisig.asMultiThreshold1([bob.id], pay(bob.id, 0))])) >= least);
+  assert.ok(
+    fuelOf(utility.batchAll([multisig.asMultiThreshold1([bob.id], pay(bob.id, 0))])) >= least,
+  );
 });
 
 test("no call lies within its own kind, and a batch that outlives a failure holds only payments", () => {

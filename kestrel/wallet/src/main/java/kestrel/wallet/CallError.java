@@ -37,7 +37,8 @@ public enum CallError {
   EXPIRED(0x0c03, "the sponsored call's last block has passed"),
   UNKNOWN(-1, "the program gave an error that this version does not know");
 
-  private static final Map<Integer, String> PALLETS = Map.of(1, "Balances.", 6, "Staking.", 7, "Upgrade.", 11, "Multisig.", 12, "MetaTx.");
+  private static final Map<Integer, String> PALLETS =
+      Map.of(1, "Balances.", 6, "Staking.", 7, "Upgrade.", 11, "Multisig.", 12, "MetaTx.");
 
   private final int index;
   private final String explanation;
@@ -54,10 +55,14 @@ public enum CallError {
     return Arrays.stream(values()).filter(each -> each.index == index).findAny().orElse(UNKNOWN);
   }
 
-  /** By its name in the program's metadata, after its pallet's: others have a {@code NotFound} too. */
+  /**
+   * By its name in the program's metadata, after its pallet's: others have a {@code NotFound} too.
+   */
   public static CallError named(String name) {
     return Arrays.stream(values())
-        .filter(each -> (PALLETS.getOrDefault(each.index >> 8, "") + each.name().replace("_", "")).equalsIgnoreCase(name))
+        .filter(each ->
+            (PALLETS.getOrDefault(each.index >> 8, "") + each.name().replace("_", ""))
+                .equalsIgnoreCase(name))
         .findAny()
         .orElse(UNKNOWN);
   }
