@@ -211,8 +211,8 @@ class SubmissionTest {
     receipt = Map.of("outcome", "failed", "error", "Balances.InsufficientBalance");
     assertThatThrownBy(() -> run("submit", file))
         .hasMessageEndingWith("it failed in block 1: the account has too little that is free");
-    receipt = Map.of("outcome", "failed", "error", "Multisig.TooFewSignatories");
-    assertThatThrownBy(() -> run("submit", file)).hasMessageEndingWith("TooFewSignatories");
+    receipt = Map.of("outcome", "failed", "error", "Lottery.SoldOut");
+    assertThatThrownBy(() -> run("submit", file)).hasMessageEndingWith("Lottery.SoldOut");
   }
 
   @Test
