@@ -30,7 +30,7 @@ final class Acceptance {
     /**
      * @param takesNew false on a node that has no peer for a copy (R5.3)
      */
-    Request(Submission submission, String address, CopyName owner, boolean takesNew) {
+    Request(ClientTransaction submission, String address, CopyName owner, boolean takesNew) {
       this.transaction = submission.transaction();
       this.watcher = submission.watcher();
       this.address = address;

@@ -64,19 +64,19 @@ public final class AcceptedTransactions {
    * Takes transactions from the client at this address, in their order. Each that is added or known
    * is kept until it is final (R5). A group costs far less than its members would alone.
    */
-  public List<SubmitResult> acceptAll(List<Submission> all, String address) {
+  public List<SubmitResult> acceptAll(List<ClientTransaction> all, String address) {
     return reported(busyCheck.screen(all, address, passed -> take(passed, address, true)));
   }
 
   public SubmitResult accept(
       Transaction transaction, String address, @Nullable Consumer<TransactionStatus> watcher) {
-    return acceptAll(List.of(new Submission(transaction, watcher)), address).getFirst();
+    return acceptAll(List.of(new ClientTransaction(transaction, watcher)), address).getFirst();
   }
 
   /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */
   public SubmitResult acceptIfKnown(
       Transaction transaction, String address, Consumer<TransactionStatus> watcher) {
-    return reported(take(List.of(new Submission(transaction, watcher)), address, false)).getFirst();
+    return reported(take(List.of(new ClientTransaction(transaction, watcher)), address, false)).getFirst();
   }
 
   /**
@@ -91,7 +91,7 @@ public final class AcceptedTransactions {
                 .map(each ->
                     acceptance
                     .new Request(
-                        new Submission(each, null),
+                        new ClientTransaction(each, null),
                         each.isSmall() ? ifSmall : ifLarge,
                         owner,
                         true))
@@ -102,7 +102,7 @@ public final class AcceptedTransactions {
     return acceptCopies(List.of(transaction), peer, owner).getFirst();
   }
 
-  private List<SubmitResult> take(List<Submission> all, String address, boolean takesNew) {
+  private List<SubmitResult> take(List<ClientTransaction> all, String address, boolean takesNew) {
     return pool.decide(
         all.stream()
             .map(each -> acceptance.new Request(each, address, CopyName.SELF, takesNew))

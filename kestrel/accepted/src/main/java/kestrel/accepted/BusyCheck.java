@@ -32,10 +32,10 @@ final class BusyCheck {
 
   /** The result for each, which {@code take} gives for those that pass. */
   List<SubmitResult> screen(
-      List<Submission> all, String address, Function<List<Submission>, List<SubmitResult>> take) {
+      List<ClientTransaction> all, String address, Function<List<ClientTransaction>, List<SubmitResult>> take) {
     List<SubmitResult> results = new ArrayList<>(all.size());
     while (results.size() < all.size()) {
-      List<Submission> rest = all.subList(results.size(), all.size());
+      List<ClientTransaction> rest = all.subList(results.size(), all.size());
       int passed = pool.locked(() -> countPassing(address, roomAmong(rest, address)));
       if (passed == 0) {
         results.addAll(screenByName(rest, address, take));
@@ -50,7 +50,7 @@ final class BusyCheck {
     return results;
   }
 
-  private int roomAmong(List<Submission> submissions, String address) {
+  private int roomAmong(List<ClientTransaction> submissions, String address) {
     long room = waitLimit.room(address) - passing.getOrDefault(address, 0);
     return Math.clamp(room, 0, submissions.size());
   }
@@ -62,9 +62,9 @@ final class BusyCheck {
   }
 
   private List<SubmitResult> screenByName(
-      List<Submission> all, String address, Function<List<Submission>, List<SubmitResult>> take) {
-    List<Transaction> transactions = all.stream().map(Submission::transaction).toList();
-    List<Submission> passed = new ArrayList<>();
+      List<ClientTransaction> all, String address, Function<List<ClientTransaction>, List<SubmitResult>> take) {
+    List<Transaction> transactions = all.stream().map(ClientTransaction::transaction).toList();
+    List<ClientTransaction> passed = new ArrayList<>();
     List<@Nullable SubmitResult> refusals = new ArrayList<>();
     pool.atHead(
         at -> pool.validator().names(at, transactions),

@@ -29,7 +29,7 @@ class PoolAndRecordsTest extends RecordsFixture {
             sentBy(1, 0, 1), sentBy(2, 0, 0), sentBy(1, 0, 1), sentBy(1, 0, 0), sentBy(1, 1, 0));
     assertThat(
             accepted.acceptAll(
-                group.stream().map(each -> new Submission(each, null)).toList(), "client"))
+                group.stream().map(each -> new ClientTransaction(each, null)).toList(), "client"))
         .containsExactly(
             new SubmitResult.Added(),
             new SubmitResult.Refused("fee"),

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import kestrel.accepted.AcceptedTransactions;
 import kestrel.accepted.NextNonce;
-import kestrel.accepted.Submission;
+import kestrel.accepted.ClientTransaction;
 import kestrel.accepted.TransactionStatus;
 import kestrel.chain.BlockImporter;
 import kestrel.chain.ChainHead;
@@ -89,7 +89,7 @@ record PoolMethods(
     List<SubmitResult> results =
         accepted.acceptAll(
             offers.stream()
-                .map(each -> new Submission(each.transaction(), each.watcher()))
+                .map(each -> new ClientTransaction(each.transaction(), each.watcher()))
                 .toList(),
             calls.getFirst().address());
     for (int i = 0; i < calls.size(); i++) {

@@ -10,4 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param watcher if it is taken, hears how it stands before the answer, and its fate on any thread.
  *     It must not block
  */
-public record Submission(Transaction transaction, @Nullable Consumer<TransactionStatus> watcher) {}
+public record ClientTransaction(Transaction transaction, @Nullable Consumer<TransactionStatus> watcher) {}
