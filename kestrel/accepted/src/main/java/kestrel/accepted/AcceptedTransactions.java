@@ -76,7 +76,8 @@ public final class AcceptedTransactions {
   /** The same on a node that has no peer for a copy, and so takes nothing that is new (R5.3). */
   public SubmitResult acceptIfKnown(
       Transaction transaction, String address, Consumer<TransactionStatus> watcher) {
-    return reported(take(List.of(new ClientTransaction(transaction, watcher)), address, false)).getFirst();
+    return reported(take(List.of(new ClientTransaction(transaction, watcher)), address, false))
+        .getFirst();
   }
 
   /**

@@ -32,7 +32,9 @@ final class BusyCheck {
 
   /** The result for each, which {@code take} gives for those that pass. */
   List<SubmitResult> screen(
-      List<ClientTransaction> all, String address, Function<List<ClientTransaction>, List<SubmitResult>> take) {
+      List<ClientTransaction> all,
+      String address,
+      Function<List<ClientTransaction>, List<SubmitResult>> take) {
     List<SubmitResult> results = new ArrayList<>(all.size());
     while (results.size() < all.size()) {
       List<ClientTransaction> rest = all.subList(results.size(), all.size());
@@ -62,7 +64,9 @@ final class BusyCheck {
   }
 
   private List<SubmitResult> screenByName(
-      List<ClientTransaction> all, String address, Function<List<ClientTransaction>, List<SubmitResult>> take) {
+      List<ClientTransaction> all,
+      String address,
+      Function<List<ClientTransaction>, List<SubmitResult>> take) {
     List<Transaction> transactions = all.stream().map(ClientTransaction::transaction).toList();
     List<ClientTransaction> passed = new ArrayList<>();
     List<@Nullable SubmitResult> refusals = new ArrayList<>();

@@ -10,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  * @param watcher if it is taken, hears how it stands before the answer, and its fate on any thread.
  *     It must not block
  */
-public record ClientTransaction(Transaction transaction, @Nullable Consumer<TransactionStatus> watcher) {}
+public record ClientTransaction(
+    Transaction transaction, @Nullable Consumer<TransactionStatus> watcher) {}
