@@ -138,6 +138,25 @@ class ReceiptsTest {
     }
   }
 
+  /** On short slots F is always some slots old, and no refusal but `stale` is given at once. */
+  @Test
+  void aPaymentWhoseEraHasEndedIsAnsweredThoughItsRefusalWouldHaveToWait() {
+    Transaction paid =
+        shop.signed(0, Era.mortal(node.durable().id(), 4), new Call.Transfer(payee(0), TOKEN));
+    JsonNode receipt = shop.pay(paid).getFirst();
+    shop.runTo(100);
+    node.kill();
+    node.start();
+    network.runUntil(() -> node.durable().number() > 103);
+    node.threads().stick(NodeThread.BUILD);
+    network.runSlots(2);
+
+    assertThat(shop.submitAndWait(node, paid).get("result")).isEqualTo(receipt);
+    Transaction rival =
+        shop.signed(0, Era.mortal(network.genesis.id(), 4), new Call.Transfer(payee(1), TOKEN));
+    assertThat(shop.submitAndWait(node, rival).at("/error/code").asInt()).isEqualTo(4007);
+  }
+
   @Test
   void aNodeThatLacksTheEventsSaysThatItRanAndNeverThatItIsInvalid() throws IOException {
     Transaction paid = shop.payment(0, payee(0), TOKEN);
