@@ -40,6 +40,7 @@
     <module>kestrel/chain</module>
     <module>kestrel/txpool</module>
     <module>kestrel/accepted</module>
+    <module>kestrel/metadata</module>
     <module>kestrel/wallet</module>
     <module>kestrel/statesync</module>
     <module>kestrel/rpc</module>
@@ -121,6 +122,11 @@
       <dependency>
         <groupId>org.tessera</groupId>
         <artifactId>kestrel-chain</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tessera</groupId>
+        <artifactId>kestrel-metadata</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -72,6 +72,10 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
+      <artifactId>kestrel-metadata</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tessera</groupId>
       <artifactId>kestrel-wallet</artifactId>
     </dependency>
     <dependency>

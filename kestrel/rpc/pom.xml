@@ -52,7 +52,7 @@
     </dependency>
     <dependency>
       <groupId>org.tessera</groupId>
-      <artifactId>kestrel-wallet</artifactId>
+      <artifactId>kestrel-metadata</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

@@ -7,12 +7,12 @@ import java.util.Optional;
 import kestrel.crypto.Hex;
 import kestrel.execution.RuntimeVersion;
 import kestrel.execution.host.ProgramCache;
+import kestrel.metadata.Metadata;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.WasmModule;
-import kestrel.wallet.Metadata;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 

@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.List;
 import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
+import kestrel.metadata.Metadata;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
@@ -19,7 +20,6 @@ import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.OperatorCheckpoint;
 import kestrel.protocol.wire.Justifications;
 import kestrel.sandbox.WasmModule;
-import kestrel.wallet.Metadata;
 import kestrel.wallet.StorageItem;
 import tools.jackson.databind.JsonNode;
 

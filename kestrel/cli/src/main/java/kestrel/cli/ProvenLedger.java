@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import kestrel.crypto.Key;
+import kestrel.metadata.Described;
+import kestrel.metadata.Metadata;
+import kestrel.metadata.Metadata.Hasher;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.ChainName;
 import kestrel.wallet.AccountState;
 import kestrel.wallet.CallError;
-import kestrel.wallet.Described;
-import kestrel.wallet.Metadata;
-import kestrel.wallet.Metadata.Hasher;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 

@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
+import kestrel.metadata.EventRecords;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Encoded;
-import kestrel.wallet.EventRecords;
 import org.jspecify.annotations.Nullable;
 
 /** A block's events, ready for thousands of receipts and feeds. Any thread may use it. */
@@ -73,8 +73,8 @@ final class BlockEvents {
     return index;
   }
 
-  Receipt receipt(int index) {
-    return Receipt.of(hashes().get(index), this, index);
+  TransactionReceipt receipt(int index) {
+    return TransactionReceipt.of(hashes().get(index), this, index);
   }
 
   /** Anybody may wait many times over for one long receipt, and then all hold the same bytes. */
@@ -83,7 +83,7 @@ final class BlockEvents {
         && held.get() instanceof Encoded receipt) {
       return receipt;
     }
-    Encoded receipt = Receipt.of(transaction, this, indexOf(transaction)).encoded();
+    Encoded receipt = TransactionReceipt.of(transaction, this, indexOf(transaction)).encoded();
     if (receipt.length() >= SHARED_FROM_BYTES) {
       shared.put(transaction, new WeakReference<>(receipt));
     }

@@ -9,12 +9,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.metadata.EventRecords;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Encoded;
 import kestrel.rpc.json.Methods;
 import kestrel.rpc.json.RpcError;
-import kestrel.wallet.EventRecords;
 import org.jspecify.annotations.Nullable;
 
 /**

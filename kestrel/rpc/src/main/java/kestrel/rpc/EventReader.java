@@ -9,6 +9,8 @@ import kestrel.chain.RecentBlockCache;
 import kestrel.crypto.Hash;
 import kestrel.execution.host.Substitutes;
 import kestrel.execution.host.Substitutes.Substitute;
+import kestrel.metadata.EventRecords;
+import kestrel.metadata.Metadata;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.DecodeException;
@@ -20,8 +22,6 @@ import kestrel.store.Store;
 import kestrel.store.api.EventsUnreadable;
 import kestrel.store.api.StateGone;
 import kestrel.store.api.StoredEvents;
-import kestrel.wallet.EventRecords;
-import kestrel.wallet.Metadata;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +61,7 @@ final class EventReader {
   }
 
   /** For a finalized block. */
-  Receipt receipt(Header block, int index) {
+  TransactionReceipt receipt(Header block, int index) {
     if (of(block) instanceof BlockEvents events) {
       return events.receipt(index);
     }

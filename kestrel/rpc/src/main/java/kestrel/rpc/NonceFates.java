@@ -43,8 +43,8 @@ record NonceFates(ChainView view, BlockImporter importer, NonceIndex index, Even
         new BlockName(use.block()),
         use.index(),
         events.of(use.block()) instanceof BlockEvents known
-            ? Receipt.of(use.transaction(), known, use.index()).outcome()
-            : Receipt.UNKNOWN);
+            ? TransactionReceipt.of(use.transaction(), known, use.index()).outcome()
+            : TransactionReceipt.UNKNOWN);
   }
 
   private ByNonce receipt(Arguments arguments) {

@@ -74,7 +74,8 @@ final class ReceiptWaits {
       // A repeat on one connection is as good as on any other, so none gets 1013.
       taken = submissions.submit(arguments, offer, new HashSet<>());
     } catch (RpcError error) {
-      if (error.code() == Errors.REFUSED && ifDecided(transaction) instanceof Receipt receipt) {
+      if (error.code() == Errors.REFUSED
+          && ifDecided(transaction) instanceof TransactionReceipt receipt) {
         return receipt.encoded();
       }
       throw error;
@@ -82,7 +83,7 @@ final class ReceiptWaits {
     if (wait.status == null) {
       // It is refused for now, as one is whose era has ended since it ran.
       try {
-        if (ifDecided(transaction) instanceof Receipt receipt) {
+        if (ifDecided(transaction) instanceof TransactionReceipt receipt) {
           return receipt.encoded();
         }
       } catch (RpcError decided) {
@@ -99,7 +100,7 @@ final class ReceiptWaits {
   }
 
   /** A refusal would tell a client that repeats a call nothing of its first one. */
-  private @Nullable Receipt ifDecided(Transaction transaction) {
+  private @Nullable TransactionReceipt ifDecided(Transaction transaction) {
     if (!(fates.useOf(transaction) instanceof NonceIndex.By use)) {
       return null;
     }

@@ -1,7 +1,8 @@
 package kestrel.store.events;
 
+import java.io.DataInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,24 +124,24 @@ record EventFile(Path path, long first, long last, long bytes) {
   }
 
   private byte[] part(long index) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      ScaleReader entry = new ScaleReader(read(file, index * ENTRY_BYTES, ENTRY_BYTES));
-      byte[] part = read(file, entry.u32(), entry.u32());
-      if (part.length == 0 || checksum(part) != entry.u32()) {
-        throw new IOException(path + " is damaged: a checksum is wrong");
-      }
-      return new LZ4DecompressorWithLength(LZ4.safeDecompressor()).decompress(part);
+    ScaleReader entry = new ScaleReader(read(index * ENTRY_BYTES, ENTRY_BYTES));
+    byte[] part = read(entry.u32(), entry.u32());
+    if (part.length == 0 || checksum(part) != entry.u32()) {
+      throw new IOException(path + " is damaged: a checksum is wrong");
     }
+    return new LZ4DecompressorWithLength(LZ4.safeDecompressor()).decompress(part);
   }
 
-  private byte[] read(RandomAccessFile file, long offset, long length) throws IOException {
+  private byte[] read(long offset, long length) throws IOException {
     if (offset + length > bytes) {
       throw new IOException(path + " is damaged: it ends early");
     }
-    byte[] read = new byte[(int) length];
-    file.seek(offset);
-    file.readFully(read);
-    return read;
+    try (DataInputStream file = new DataInputStream(new FileInputStream(path.toFile()))) {
+      byte[] read = new byte[(int) length];
+      file.skipNBytes(offset);
+      file.readFully(read);
+      return read;
+    }
   }
 
   private static long checksum(byte[] part) {

@@ -1,4 +1,4 @@
-package kestrel.wallet;
+package kestrel.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

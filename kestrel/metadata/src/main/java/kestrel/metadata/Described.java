@@ -1,4 +1,4 @@
-package kestrel.wallet;
+package kestrel.metadata;
 
 import java.math.BigInteger;
 import java.util.List;

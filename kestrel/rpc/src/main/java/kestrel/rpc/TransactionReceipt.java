@@ -2,34 +2,34 @@ package kestrel.rpc;
 
 import java.util.Optional;
 import kestrel.crypto.Hash;
+import kestrel.metadata.Described;
+import kestrel.metadata.EventRecords;
+import kestrel.metadata.Metadata;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.rpc.json.Encoded;
-import kestrel.wallet.Described;
-import kestrel.wallet.EventRecords;
-import kestrel.wallet.Metadata;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.RawValue;
 
 /** What a transaction did (R6.2). */
-record Receipt(String outcome, String json) {
+record TransactionReceipt(String outcome, String json) {
   static final String UNKNOWN = "unknown";
 
   /** With no records, or none that decode, all that is known is that it ran. */
-  static Receipt of(Hash transaction, BlockEvents block, int index) {
+  static TransactionReceipt of(Hash transaction, BlockEvents block, int index) {
     StringBuilder out = new StringBuilder(1024);
     out.append("{\"transaction\":\"").append(transaction).append("\",\"block\":");
     out.append(block.name).append(",\"index\":").append(index);
     int start = out.length();
     try {
       if (block.records instanceof EventRecords records) {
-        return new Receipt(writeEvents(records, index, out), out.toString());
+        return new TransactionReceipt(writeEvents(records, index, out), out.toString());
       }
     } catch (DecodeException _) {
       // The program's own description is wrong, which the answer shows by giving no events.
       out.setLength(start);
     }
     out.append(",\"outcome\":\"unknown\",\"error\":null,\"fee\":null,\"events\":null}");
-    return new Receipt(UNKNOWN, out.toString());
+    return new TransactionReceipt(UNKNOWN, out.toString());
   }
 
   Encoded encoded() {

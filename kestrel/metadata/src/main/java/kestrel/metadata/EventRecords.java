@@ -1,16 +1,16 @@
-package kestrel.wallet;
+package kestrel.metadata;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import kestrel.metadata.TypeTable.Field;
+import kestrel.metadata.TypeTable.Variant;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.wallet.TypeTable.Field;
-import kestrel.wallet.TypeTable.Variant;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package kestrel.wallet;
+package kestrel.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.metadata.TypeTable.Field;
+import kestrel.metadata.TypeTable.Primitive;
+import kestrel.metadata.TypeTable.Variant;
 import kestrel.protocol.scale.ScaleReader;
-import kestrel.wallet.TypeTable.Field;
-import kestrel.wallet.TypeTable.Primitive;
-import kestrel.wallet.TypeTable.Variant;
 
 /**
  * Writes values as JSON (R6.1), straight from their bytes: a block's thousands of receipts are all
