@@ -7,7 +7,6 @@ import { hashOf } from "../src/core/crypto.js";
 import { Builder } from "../src/node/builder.js";
 import { Arrivals } from "../src/pool/arrivals.js";
 import { Weakest } from "../src/pool/weakest.js";
-import { sharedMillis } from "../src/threads/messages.js";
 import { transfer } from "./program.js";
 import { Random } from "./random.js";
 import { member, until } from "./testnet.js";
@@ -178,9 +177,10 @@ test("an author that runs out of time still has last places", async (context) =>
   let millis = 0;
   context.mock.method(performance, "now", () => millis);
   /** As the executing thread does, if each takes a millisecond. */
-  function fill(senders: number[], untilMillis: number) {
+  function fill(senders: number[], spanMillis: number) {
+    const untilMillis = millis + spanMillis;
     const rules = [];
-    while (rules.length < senders.length && (rules.length === 0 || sharedMillis() <= untilMillis)) {
+    while (rules.length < senders.length && (rules.length === 0 || millis <= untilMillis)) {
       rules.push(null);
       millis++;
     }
@@ -188,8 +188,8 @@ test("an author that runs out of time still has last places", async (context) =>
   }
   const thread = {
     baseOf: () => ({}),
-    run: async (_: Header, job: string, __: Buffer, senders: number[], untilMillis: number) =>
-      job === "fill" && fill(senders, untilMillis),
+    run: async (_: Header, job: string, __: Buffer, senders: number[], spanMillis: number) =>
+      job === "fill" && fill(senders, spanMillis),
   };
   const builder = new Builder(thread as never, {} as never);
   await builder.fill(pool, 2000, 128);

@@ -149,10 +149,11 @@ test("an author goes on with others once a sender's is left out, and tells the p
   const builder = new Builder(chain.executing, {
     parent: store.genesis,
     slot: 1,
+    rank: 0,
     author: author.key,
   });
   await builder.fill(pool, 4, 60_000);
-  const draft = await builder.end(0);
+  const draft = await builder.end();
   assert.ok(draft.verdict === "valid");
   assert.deepEqual(new Set(draft.body), new Set([pay(0), ...others]));
   await until("the rest of its run is dropped", () => pool.entries.size === 4);
@@ -162,8 +163,26 @@ test("a thread that is out of time tries one candidate, and no more", async (con
   const { store, chain, pay } = await start(context);
   const pool = new Pool(chain, store.genesis);
   for (let nonce = 0; nonce < 20; nonce++) pool.submit(pay(nonce));
-  const order = { parent: store.genesis, slot: 1, author: author.key };
+  const order = { parent: store.genesis, slot: 1, rank: 0, author: author.key };
   const builder = new Builder(chain.executing, order);
   await builder.fill(pool, 20, -1000);
   assert.deepEqual(builder.body, [pay(0)]);
+  const draft = await builder.end();
+  assert.deepEqual(draft.verdict === "valid" && draft.body, [pay(0)]);
+});
+
+test("a block that takes all that is pooled needs no answer from the node's thread", async (context) => {
+  const { store, chain, pay } = await start(context);
+  const pool = new Pool(chain, store.genesis);
+  for (let nonce = 0; nonce < 20; nonce++) pool.submit(pay(nonce));
+  const order = { parent: store.genesis, slot: 1, rank: 0, author: author.key };
+  const builder = new Builder(chain.executing, order);
+  const before = store.states.lastPage;
+  const filled = builder.fill(pool, 2000, 60_000);
+  for (const end = Date.now() + 60_000; store.states.lastPage === before;) {
+    assert.ok(Date.now() < end, "it has not got as far as its new state");
+  }
+  await filled;
+  const draft = await builder.end();
+  assert.equal(draft.verdict === "valid" && draft.body.length, 20);
 });

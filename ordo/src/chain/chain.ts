@@ -34,7 +34,7 @@ const VALIDATING_THREADS = availableParallelism() >= 4 ? 2 : 1;
 /** All that a block is built from, apart from its transactions. */
 export type Order = { parent: Header; slot: number; rank: number; author: Key; draw?: Draw };
 
-type Built = ReturnType<Jobs["drafted"]>;
+export type Built = ReturnType<Jobs["drafted"]>;
 
 function validOf(sent: Omit<Exclude<Built, Rejected>, "header" | "count">): Valid {
   const receipts = sent.receipts.map((it) => {

@@ -194,10 +194,16 @@ export class Executor {
     const most = mayFill
       ? Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most))
       : 0;
-    const order = { parent: parent.header, slot, author: signer.key, draw: this.draws.get(duty) };
+    const order = {
+      parent: parent.header,
+      slot,
+      rank,
+      author: signer.key,
+      draw: this.draws.get(duty),
+    };
     const builder = new Builder(chain.executing, order);
     await builder.fill(pool, most, this.fillingMillis);
-    const draft = await builder.end(rank);
+    const draft = await builder.end();
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
       duty.built = null;

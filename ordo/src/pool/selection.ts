@@ -22,6 +22,8 @@ export interface Candidate extends Ready {
 export class Selection<T extends Candidate> {
   /** With those that are being tried. */
   private taken = 0;
+  /** The last batch had all that were left. */
+  isExhausted = false;
   private staleReports = 0;
   /** The senders of those that were left out. */
   private readonly passedOver = new Set<object>();
@@ -45,6 +47,7 @@ export class Selection<T extends Candidate> {
     const batch: T[] = [];
     for (let bytes = 0; this.taken < end && bytes < BATCH_BYTES;) {
       const candidate = order.choose(isPassedOver);
+      this.isExhausted = !candidate;
       if (!candidate) break;
       order.noteTaken();
       batch.push(candidate);

@@ -17,7 +17,7 @@ import { finish, type Steps } from "../core/steps.js";
 import type { Update } from "../core/trie/edit.js";
 import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
-import { asBuffer, sharedMillis } from "./messages.js";
+import { asBuffer } from "./messages.js";
 import type { Authorship, Base, Packed, Setup } from "./messages.js";
 
 const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
@@ -29,6 +29,7 @@ export class Jobs {
   private readonly tries = new Recent<Trie>(4);
   /** The block that this node is authoring. */
   private open?: Execution;
+  private hasTriedAll = false;
   /** A guess at the next block, whose calls are recorded. */
   private rehearsal?: { base: Base; execution: Execution };
   private marks?: Marks;
@@ -84,22 +85,30 @@ export class Jobs {
   }
 
   /**
-   * Gives the rule that left out each, or null. It tries at least one, and no more once it is late.
+   * Gives the rule that left out each, or null. It tries at least one, and no more after so long.
    * Those that have the same number in `senders` are left out with the first of them that is.
    */
-  fill(candidates: Uint8Array, senders: number[], untilMillis: number) {
+  fill(candidates: Uint8Array, senders: number[], millis: number) {
+    const untilMillis = performance.now() + millis;
     const rules: (Rule | null)[] = [];
     const broken = new Map<number, Rule | undefined>();
+    const all = bodyIn(candidates);
     function* trying(): Candidates {
-      for (const [index, candidate] of bodyIn(candidates).entries()) {
+      for (const [index, candidate] of all.entries()) {
         const rule: Rule | undefined = broken.get(senders[index]) ?? (yield candidate);
         if (rule) broken.set(senders[index], rule);
         rules.push(rule ?? null);
-        if (sharedMillis() > untilMillis) return;
+        if (performance.now() > untilMillis) return;
       }
     }
     finish(this.open!.filling(trying()));
+    this.hasTriedAll = rules.length === all.length;
     return rules;
+  }
+
+  /** Gives nothing, and leaves the block open, if the last `fill` did not get to all of its candidates. */
+  endUnlessLate(rank: number) {
+    return this.hasTriedAll ? this.end(rank) : undefined;
   }
 
   end(rank: number) {

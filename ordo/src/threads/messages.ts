@@ -43,9 +43,6 @@ export type Reply =
 /** A buffer arrives as a bare array. */
 export const asBuffer = (it: Uint8Array) => Buffer.from(it.buffer, it.byteOffset, it.length);
 
-/** The clock that threads share. */
-export const sharedMillis = () => performance.timeOrigin + performance.now();
-
 export function pack(pages: Update["pages"]): Packed {
   const all = [...pages.values()];
   const bytes = Buffer.allocUnsafeSlow(byteLength(all));
