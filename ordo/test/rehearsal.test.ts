@@ -10,6 +10,7 @@ import { fromHex } from "../src/core/codec/scale.js";
 import { contextAfter } from "../src/core/execution/execution.js";
 import { Recordings } from "../src/core/execution/recordings.js";
 import { Overlay } from "../src/core/sandbox/overlay.js";
+import { trieInMemory } from "../src/core/trie/edit.js";
 import { readConfig } from "../src/node/config.js";
 import { Rehearsal } from "../src/node/rehearsal.js";
 import { Pool } from "../src/pool/pool.js";
@@ -109,16 +110,62 @@ test("a replay that the block's tolls take past its limit aborts", async (contex
 test("a node rehearses what is pooled, and then what becomes ready", async (context) => {
   const { store, chain, pay, replaysAfter } = await start(context);
   const pool = new Pool(chain, store.genesis);
-  const rehearsal = new Rehearsal({ chain, pool, store });
+  const rehearsal = new Rehearsal({ chain, pool });
   const [first, second] = [0, 1].map((nonce) => times(40, (it) => pay(it, 1000 + it, nonce)));
   const others = times(40, (it) => pay(100 + it, 2000 + it));
   async function rehearse(): Promise<void> {
     for (const batch of [[...second, ...others], first]) {
       for (const transaction of batch) assert.equal(pool.submit(transaction), undefined);
-      await rehearsal.goOn(store.genesis);
+      await rehearsal.goOn(store.genesis, 2000);
     }
   }
   assert.equal(await replaysAfter([...first, ...second, ...others], rehearse), 240);
+});
+
+test("a head start is corrected to the block's state, or not used if it is far off", async (context) => {
+  const { store, chain, pay, call, build } = await start(context);
+  const put = (from: number) => call(from, 0, 3, 0, bytes("key"), bytes("value"));
+  const payments = times(400, (it) => pay(it, 1000 + (it % 300)));
+  const body = [...payments.slice(20), put(500)];
+  const plain = (await build(body)).draft;
+  async function after(rehearsed: Body) {
+    await chain.rehearse(store.genesis, rehearsed);
+    await chain.makeHeadStart(store.genesis);
+    const { lastPage } = store.states;
+    const { draft, block } = await build(body);
+    assert.deepEqual([draft.root, draft.baseAddress], [plain.root, plain.baseAddress]);
+    chain.commit(draft, block.header);
+    await store.database.flush();
+    const state = store.state(block.header);
+    const pairs = [...state.keys(Buffer.alloc(0))].map(
+      (key) => [key.toString("hex"), state.get(key)] as const,
+    );
+    assert.equal(trieInMemory(new Map(pairs)).root, plain.root);
+    return { isUsed: Math.min(...draft.pages.keys()) <= lastPage };
+  }
+  assert.deepEqual(await after([...payments.slice(0, 380), put(501)]), { isUsed: true });
+  assert.deepEqual(await after(times(400, (it) => pay(2000 + it, 2500 + it))), { isUsed: false });
+});
+
+test("only an author makes a head start, once, and just before its slot", async (context) => {
+  const { store, chain, pay } = await start(context);
+  const pool = new Pool(chain, store.genesis);
+  const rehearsal = new Rehearsal({ chain, pool });
+  for (let user = 0; user < 500; user++) pool.submit(pay(user, 1000));
+  await rehearsal.goOn(store.genesis, 2000);
+  async function makes(slot: number, leftMillis: number, isAuthor = true): Promise<boolean> {
+    const { lastPage } = store.states;
+    await rehearsal.makeHeadStart(store.genesis, slot, leftMillis, () => isAuthor);
+    return store.states.lastPage > lastPage;
+  }
+  const made = [
+    await makes(1, 30, false),
+    await makes(2, 200),
+    await makes(2, 5),
+    await makes(2, 30),
+    await makes(2, 30),
+  ];
+  assert.deepEqual(made, [false, false, false, true, false]);
 });
 
 test("a rehearsal gives way to a block", async (context) => {

@@ -134,6 +134,11 @@ export class Chain {
     return executing.run(parent, "rehearse", executing.baseOf(parent), encode(Body, transactions));
   }
 
+  /** For the same block. */
+  makeHeadStart(parent: Header): Promise<void> {
+    return this.executing.run(parent, "makeHeadStart", this.executing.baseOf(parent));
+  }
+
   /** Gives each one's answer, and the time that it took. */
   async validateAll(
     at: Header,

@@ -114,12 +114,13 @@ export class ChainSession {
     return result(block.header, await this.chain.import(block, author, calls), calls);
   }
 
-  /** As a node might have: none, all, or most in another order. So vectors test each way. */
+  /** As a node might have: none, all, or most in another order, and perhaps their state too. So vectors test each way. */
   private async rehearseSome(parent: Header, body: Body): Promise<void> {
     const lot = parseInt(parent.hash.slice(-6), 16);
     if (lot % 4 === 0 || body.length > MAX_REHEARSED) return;
     const cut = lot % 4 === 1 ? body.length : (lot >> 2) % (body.length + 1);
     await this.chain.rehearse(parent, [...body.slice(cut + 1), ...body.slice(0, cut)]);
+    if (lot % 3 > 0) await this.chain.makeHeadStart(parent);
   }
 
   finalize(request: Request) {

@@ -1,6 +1,7 @@
 /** Executes and builds blocks, one at a time. Another thread runs them, so votes keep flowing. */
 
 import type { Draft, Verdict } from "../core/execution/execution.js";
+import { authors } from "../core/execution/schedule.js";
 import { drawMessages, drawOf } from "../core/execution/stake.js";
 import { type Draw, type Header } from "../core/codec/block.js";
 import type { Duty } from "../core/consensus/consensus.js";
@@ -21,6 +22,7 @@ const [SHEDDING_UNITS, SHRINKING_UNITS] = [2, 6];
 const SEARCHED_PER_JOB = 256;
 /** B7: higher above F than this, a block gets no transactions, so that a stall fills no disk. */
 const LOADED_BLOCKS = 1024;
+const LIKELY_RANKS = 2;
 
 type Host = Core & {
   blocks: Blocks;
@@ -82,7 +84,18 @@ export class Executor {
     const { consensus, told, tree } = this.node;
     // Until the pool has been told of the head, it holds what that block does.
     if (consensus.signers.length === 0 || told.head !== tree.head.header) return;
-    void (this.rehearsal ??= new Rehearsal(this.node)).goOn(told.head, this.isBlockOnItsWay);
+    const { clock, slots } = consensus;
+    const rehearsal = (this.rehearsal ??= new Rehearsal(this.node));
+    const [slot, leftMillis] = [clock.slot + 1, slots.millis - clock.millisIntoSlot];
+    void rehearsal.makeHeadStart(told.head, slot, leftMillis, () => this.mayAuthor(slot));
+    void rehearsal.goOn(told.head, this.blockSize, this.isBlockOnItsWay);
+  }
+
+  /** The turns are not known until the slot begins (B8), but mostly go by rank. */
+  private mayAuthor(slot: number): boolean {
+    const { consensus, store, tree } = this.node;
+    const ranked = authors(store.genesis, tree.head.nextAuthors, tree.head.header, slot);
+    return ranked.slice(0, LIKELY_RANKS).some((key) => consensus.signer(key)?.voting);
   }
 
   /** What is pooled from now on is too late for it. */
@@ -191,9 +204,7 @@ export class Executor {
     const { parent, slot, rank, signer } = duty;
     const isLoaded = parent.header.number < tree.finalized.header.number + LOADED_BLOCKS;
     const mayFill = isLoaded && !this.node.pairing?.drafts.mustBeEmpty(slot);
-    const most = mayFill
-      ? Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most))
-      : 0;
+    const most = mayFill ? this.blockSize : 0;
     const order = {
       parent: parent.header,
       slot,
@@ -211,6 +222,10 @@ export class Executor {
     }
     this.built = { draft, startMillis, endMillis: this.node.now() };
     duty.built = draft.header;
+  }
+
+  private get blockSize(): number {
+    return Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most));
   }
 
   /** A late block loses to a backup's, so a slow author takes fewer. */

@@ -7,6 +7,7 @@ import { decode, fromHex, vec } from "../core/codec/scale.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
 import type { TracedCall, Valid } from "../core/execution/execution.js";
+import { HeadStart } from "../core/execution/head-start.js";
 import { Recordings } from "../core/execution/recordings.js";
 import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
 import { askToValidate, validationIn } from "../core/execution/validation.js";
@@ -129,6 +130,13 @@ export class Jobs {
     for (const _ of this.rehearsal!.execution.filling(bodyIn(transactions))) {
       if (this.isAwaited()) return;
     }
+  }
+
+  /** Makes the state that the rehearsal has come to so far. */
+  makeHeadStart(base: Base): void {
+    if (!this.isRehearsing(base) || this.isAwaited()) return;
+    const { setting } = this.rehearsal!.execution;
+    setting.headStart = new HeadStart(setting.state);
   }
 
   private isRehearsing({ header, address }: Base): boolean {

@@ -21,6 +21,7 @@ import { CODE, type Overlay } from "../sandbox/overlay.js";
 import { Program, type Outcome } from "../sandbox/program.js";
 import type { Steps } from "../steps.js";
 import { Edit, type Update } from "../trie/edit.js";
+import type { HeadStart } from "./head-start.js";
 import type { Recordings } from "./recordings.js";
 import { encodeReceipts, type Receipt } from "./receipts.js";
 
@@ -98,6 +99,7 @@ export interface Setting {
   assumed?: Assumption[];
   /** Made with that program, on that overlay. */
   recordings?: Recordings;
+  headStart?: HeadStart;
 }
 
 /** The `Context` of a child of `parent`. */
@@ -300,9 +302,10 @@ export class Execution {
   }
 
   private *concluding(ending: Pick<Valid, "announcement" | "seed" | "endUsed">): Steps<Valid> {
-    const { parent, changes } = this.setting.state;
+    const { state, headStart } = this.setting;
     const { beginUsed, fuelUsed, receipts } = this;
-    const update = yield* new Edit(parent).applying(changes);
+    const corrected = headStart && (yield* headStart.correcting());
+    const update = corrected ?? (yield* new Edit(state.parent).applying(state.changes));
     return { verdict: "valid", ...ending, ...update, beginUsed, fuelUsed, receipts };
   }
 

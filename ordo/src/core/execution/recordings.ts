@@ -86,5 +86,5 @@ function repeat(accesses: Access[], state: Overlay): number {
   return tolls;
 }
 
-const isAsBefore = ({ value }: Cell, before: Cell["value"]) =>
+export const isAsBefore = ({ value }: Cell, before: Cell["value"]) =>
   value === before || (!!value && !!before && isSame(value, before));
