@@ -22,9 +22,11 @@ const ROWS: [RegExp, Partial<Needs>][] = [
 
   [/^runtime\//, { cores: 1 }],
 
-  [/^ordo\//, { seconds: 15, uses: ["runtime"] }],
+  [/^ordo\//, { seconds: 10, uses: ["runtime"] }],
+  [/^ordo\/test\/(accepted|claims|copies|disk|fast|history|losers|pause|pruning|unplaced)\./, { seconds: 30 }],
+  [/^ordo\/test\/(door|durable|pair-terms|serving|vectors)\./, { seconds: 55 }],
   [
-    /^ordo\/test\/(clock|history|keepers|pairing|prices|recall|routes|rpc|trust)\./,
+    /^ordo\/test\/(clock|keepers|pairing|pins|plants|prices|recall|routes|rpc|terms|trust)\./,
     { seconds: 90 },
   ],
   [/^ordo\/test\/network\./, { cores: 3, seconds: 300 }],
