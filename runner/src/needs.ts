@@ -23,7 +23,10 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^runtime\//, { cores: 1 }],
 
   [/^ordo\//, { seconds: 10, uses: ["runtime"] }],
-  [/^ordo\/test\/(accepted|claims|copies|disk|fast|history|losers|pause|pruning|unplaced)\./, { seconds: 30 }],
+  [
+    /^ordo\/test\/(accepted|claims|copies|disk|fast|history|losers|pause|pruning|unplaced)\./,
+    { seconds: 30 },
+  ],
   [/^ordo\/test\/(door|durable|pair-terms|serving|vectors)\./, { seconds: 55 }],
   [
     /^ordo\/test\/(clock|keepers|pairing|pins|plants|prices|recall|routes|rpc|terms|trust)\./,
