@@ -7,6 +7,7 @@ import { decode, fromHex, vec } from "../core/codec/scale.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
 import type { TracedCall, Valid } from "../core/execution/execution.js";
+import { HeadStart } from "../core/execution/head-start.js";
 import { Recordings } from "../core/execution/recordings.js";
 import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
 import { askToValidate, validationIn } from "../core/execution/validation.js";
@@ -17,7 +18,7 @@ import { finish, type Steps } from "../core/steps.js";
 import type { Update } from "../core/trie/edit.js";
 import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
-import { asBuffer, sharedMillis } from "./messages.js";
+import { asBuffer } from "./messages.js";
 import type { Authorship, Base, Packed, Setup } from "./messages.js";
 
 const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
@@ -29,6 +30,7 @@ export class Jobs {
   private readonly tries = new Recent<Trie>(4);
   /** The block that this node is authoring. */
   private open?: Execution;
+  private hasTriedAll = false;
   /** A guess at the next block, whose calls are recorded. */
   private rehearsal?: { base: Base; execution: Execution };
   private marks?: Marks;
@@ -84,22 +86,30 @@ export class Jobs {
   }
 
   /**
-   * Gives the rule that left out each, or null. It tries at least one, and no more once it is late.
+   * Gives the rule that left out each, or null. It tries at least one, and no more after so long.
    * Those that have the same number in `senders` are left out with the first of them that is.
    */
-  fill(candidates: Uint8Array, senders: number[], untilMillis: number) {
+  fill(candidates: Uint8Array, senders: number[], millis: number) {
+    const untilMillis = performance.now() + millis;
     const rules: (Rule | null)[] = [];
     const broken = new Map<number, Rule | undefined>();
+    const all = bodyIn(candidates);
     function* trying(): Candidates {
-      for (const [index, candidate] of bodyIn(candidates).entries()) {
+      for (const [index, candidate] of all.entries()) {
         const rule: Rule | undefined = broken.get(senders[index]) ?? (yield candidate);
         if (rule) broken.set(senders[index], rule);
         rules.push(rule ?? null);
-        if (sharedMillis() > untilMillis) return;
+        if (performance.now() > untilMillis) return;
       }
     }
     finish(this.open!.filling(trying()));
+    this.hasTriedAll = rules.length === all.length;
     return rules;
+  }
+
+  /** Gives nothing, and leaves the block open, if the last `fill` did not get to all of its candidates. */
+  endUnlessLate(rank: number) {
+    return this.hasTriedAll ? this.end(rank) : undefined;
   }
 
   end(rank: number) {
@@ -120,6 +130,13 @@ export class Jobs {
     for (const _ of this.rehearsal!.execution.filling(bodyIn(transactions))) {
       if (this.isAwaited()) return;
     }
+  }
+
+  /** Makes the state that the rehearsal has come to so far. */
+  makeHeadStart(base: Base): void {
+    if (!this.isRehearsing(base) || this.isAwaited()) return;
+    const { setting } = this.rehearsal!.execution;
+    setting.headStart = new HeadStart(setting.state);
   }
 
   private isRehearsing({ header, address }: Base): boolean {
