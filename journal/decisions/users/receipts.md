@@ -54,3 +54,37 @@ A rival's receipt is not given as the answer, since a careless till would read i
 
 A page is an ordinary call, so every limit of a public node applies with no new code. One that has nothing to tell is paused, as a question about a coming block already was, and made again when F moves.
 100,000 addresses are 5 MB, and a request may have 2. So they are defined in sets, named by their hash, which the node may forget at will.
+
+## What the first measurement showed
+
+[The results](../../../docs/results/receipts.md) have the method. These are p50 and p99 in ms after finality, at 4,000 payments a second, with the far rows less their 40 ms. The first two columns are single runs.
+
+| | Watches alone, at `79b7f2e8` | Receipts and 1,000 feeds, there | The same at `5a261a45`, the middle of three |
+|---|---|---|---|
+| A far till | 11, 20 | 40, 68 | 17, 35 |
+| A far watch | 12, 20 | 21, 64 | 16, 37 |
+| A feed of one account | | 39, 79 | 27, 52 |
+| The node's cores | 1.75 | 2.39 | 2.24 |
+
+We had guessed that writing receipts during the vote would hide their cost. Next to a lone validator there is no such time, and 2,000 receipts took 20 ms on one thread.
+Each was decoded into maps, turned into other maps, and given to Jackson. These figures are CPU time on a crowded machine, with no two accounts alike.
+
+| Change | A receipt, µs |
+|---|---|
+| Maps and Jackson | 9.7 to 10.7 |
+| JSON straight from the bytes | 5.8 to 6.5 |
+| Remembering the last addresses, which cost 1 µs each | 4.6 to 4.7 |
+
+Feeds also stopped asking the database for the newest headers. That was not timed alone, and the last column above includes other work on RPC's sockets and the pool.
+
+## Found on the way
+
+- A thousand calls of one batch could wait for one long receipt, and each held its own copy, which no limit counted. They now share it, and a batch's late results count towards its limit.
+- Copying made the pruner read old states, so damage in one would have stopped the node at every start. It now loses that block's events, and says so.
+- A feed answered before its node had caught up, and so could name a lower F than a client had heard. The check of the promises listed it among the early answers.
+
+## The distance left
+
+A till is at the watch's floor, within the noise of 130 samples. Both are 15 ms after finality, since a block's notices go out one by one.
+History is read at 560 to 1,000 full blocks a second on one core, so a feed that was away for a day at full load takes three to five minutes. Most of that finds nothing. A filter of each block's accounts, of about 4 kB, would skip 98% of blocks for one account, but the validator would have to decode events to write it.
+Receipts by hash and by nonce reach back only as far as those indexes, `kept_bodies`, though bodies and events stay while the disk has room.
