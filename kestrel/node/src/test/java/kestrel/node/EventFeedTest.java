@@ -84,7 +84,9 @@ class EventFeedTest {
         .containsExactly("NewAccount", "Transfer", "TransactionFeePaid");
     assertThat(readAll(List.of(node), List.of(TestNetwork.key(0).toString()), 1))
         .map(each -> each.get("name").asString() + " " + each.get("transaction"))
-        .containsExactly("NewAccount null", "Deposit null");
+        .containsOnly("Authored null", "NewAccount null", "Deposit null")
+        .containsOnlyOnce("NewAccount null", "Deposit null")
+        .containsSequence("Authored null", "NewAccount null", "Deposit null");
   }
 
   @Test
@@ -98,6 +100,8 @@ class EventFeedTest {
     node.kill();
     node.start();
     assertThat(define(3)).isEqualTo(ids.get(3));
+    assertThat(node.rpc().errorOf(EVENTS, SHOP, 1)).isEqualTo(4001);
+    shop.network.runUntil(() -> node.durable().number() > 5);
     JsonNode error = node.rpc().send(EVENTS, ids, 1).get("error");
     assertThat(error.get("code").asInt()).isEqualTo(4008);
     assertThat(error.get("data").valueStream().map(JsonNode::asString))
