@@ -37,3 +37,8 @@ With the mirror's migration switched off, the test failed on Kestrel's trust. No
 `5d4a5efb` has a sample too. `rolling-upgrade-5d4a5efb.toml` passed with seed 1: 2,811 transactions, none lost, and a longest pause of 1.3 slots.
 
 The test of the samples failed once, since a pair's Kestrel names a key a moment before it has read its backlog and trusts it. The test now waits for that, with each node still alone.
+
+## Format 6
+
+It adds the folder of events, and a kind of record in the saved rounds that names an unchanged vote by its place in the record before. Earlier files are read as they are, so nothing is converted. Its sample is of `c8d815de`.
+[`restart-misses-withdrawal`](../../bugs/open/restart-misses-withdrawal.md) was not closed with it. Its cure changes the signing log, the mirror and S10, in both clients and the signer, and none of those changed here.

@@ -39,4 +39,4 @@ The mirror can now be ahead after a power cut. A log that is behind a torn mirro
 
 ## Not tried
 
-Saving and signing are two tasks, with a turn of the consensus thread between them. And each save writes every held vote again, about 300 kB with 600 members.
+Saving and signing are two tasks, with a turn of the consensus thread between them. And each save wrote every held vote again, about 300 kB with 600 members, [until later](two-paths.md).
