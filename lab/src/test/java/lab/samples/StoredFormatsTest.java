@@ -19,7 +19,16 @@ import tools.jackson.databind.JsonNode;
 /** Today's nodes and signer, on the folders that earlier commits wrote. */
 class StoredFormatsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"eb5758e0", "25bae47e", "5d4a5efb", "a0af39e1", "b36d2ba3", "7cca5b06", "c8d815de"})
+  @ValueSource(
+      strings = {
+        "eb5758e0",
+        "25bae47e",
+        "5d4a5efb",
+        "a0af39e1",
+        "b36d2ba3",
+        "7cca5b06",
+        "c8d815de"
+      })
   void theFoldersOpenWholeAndTheirChainGoesOn(
       String commit, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
     JsonNode expected =

@@ -90,7 +90,8 @@ final class HeadStart {
           likely.parent().slot() == likely.slot() - 1
               ? 0
               : leadMillis(likely) - params.slotMillis() / GIVES_UP_IN_LAST_ONE_IN;
-      threads.after(NodeThread.BUILD, Math.clamp(waitMillis, 0, params.slotMillis()), () -> pass(likely));
+      threads.after(
+          NodeThread.BUILD, Math.clamp(waitMillis, 0, params.slotMillis()), () -> pass(likely));
     }
   }
 
