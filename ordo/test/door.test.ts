@@ -173,7 +173,7 @@ test("a payment that was final long ago is not refused as busy", async (context)
 test("a node whose own queue is long refuses with no backlog, but not a light user", (context) => {
   const { fresh, send } = start(context);
   assert.equal(fresh(300).filter((it) => send(it, "flood", 1000)).length, 300);
-  assert.equal(fresh(300).filter((it) => send(it, "shop", 5000)).length, 256);
+  assert.equal(fresh(300).filter((it) => send(it, "shop", 5000)).length, 16);
   const passed = [1000, 1001, 126, 125].map((millis, it) => send(`a${it} 0`, "flood", millis));
   assert.deepEqual([passed, send("till 0", "till", 5000)], [[true, false, false, true], true]);
 });
@@ -211,7 +211,7 @@ test("a node that cannot even refuse fast enough spends a quarter of its time on
     return hasPassed;
   });
   assert.ok(passed.length >= 1000, `no more than ${passed.length} passed`);
-  const beyondLateRun = passed.length - 256;
-  const share = (beyondLateRun * takingMillis) / ((5000 - passed.length) * refusingMillis);
+  const beyondShortRun = passed.length - 16;
+  const share = (beyondShortRun * takingMillis) / ((5000 - passed.length) * refusingMillis);
   assert.equal(share.toFixed(2), "0.33");
 });

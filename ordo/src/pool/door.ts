@@ -14,8 +14,6 @@ import type { Table } from "./table.js";
 /** No address is refused at a lower backlog, and none that is not held below the second. */
 const [LEAST_BACKLOG, TOLERATED_BACKLOG] = [2048, 6144];
 const SHORT_RUN = 16;
-/** An address with fewer waiting is not what makes its requests late. */
-const LATE_RUN = 256;
 /** Requests that are late get this much of the time that refusing their like has taken. */
 const LATE_SHARE = 1 / 3;
 /** A longer wait between two requests was for something else. No more is ever saved up, either. */
@@ -92,7 +90,7 @@ export class Door {
     });
   }
 
-  /** Gives how long to wait, if it is refused. Its request has lain here for `queuedMillis`. */
+  /** Gives how long to wait, if it is refused. Its request has lain in a long queue for `queuedMillis`. */
   refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
     this.closeLastRequest();
     if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction)) return undefined;
@@ -120,7 +118,7 @@ export class Door {
     if (waiting < Math.min(SHORT_RUN, SHORT_RUN_PLACES / this.waiting.size)) return true;
     const isHeld = this.isHeld(address);
     // This node's own intake is then the limit, and no backlog would show it.
-    const isLate = waiting >= LATE_RUN && queuedMillis > (isHeld ? T / 4 : U);
+    const isLate = queuedMillis > (isHeld ? T / 4 : U);
     if (isLate && !this.hasTimeForLate()) return false;
     const pace = () => this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0);
     return (

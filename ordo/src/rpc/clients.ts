@@ -17,6 +17,8 @@ const REMEMBERED_CONNECTIONS = 16;
 const BUDGET_BYTES = 2 ** 27;
 /** Past this much of requests that wait their turns, the rest are left in their senders' sockets. */
 const READ_AHEAD_BYTES = 2 ** 23;
+/** About 256 payments. */
+const LONG_QUEUE_BYTES = 2 ** 18 + 2 ** 16;
 const CHECK_EVERY_BYTES = 2 ** 22;
 const CHECK_EVERY_MILLIS = 100;
 const SUBSCRIPTION_BYTES = 2 ** 28;
@@ -239,6 +241,11 @@ export class Clients {
       this.all.delete(largestCrowd(this.all.values()).at(-1)!.intake.destroy());
     }
     return client;
+  }
+
+  /** Otherwise a request that has waited was held up by something else, and refusing it mends nothing. */
+  get hasLongQueue(): boolean {
+    return this.aheadBytes >= LONG_QUEUE_BYTES;
   }
 
   get(intake: Duplex): Client | undefined {

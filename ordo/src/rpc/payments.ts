@@ -58,7 +58,7 @@ export interface Attempt {
   readonly waits: Waits;
   /** Set if it has waited already. */
   readonly postponed?: Postponed;
-  /** For how long its request waited for its first turn. */
+  /** For how long its request waited for its first turn, if many others still wait. */
   queuedMillis?: number;
   /** A parameter whose signature other threads have been given to check. */
   foreseen?: { param: string; transaction: Transaction };

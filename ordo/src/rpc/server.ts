@@ -270,7 +270,7 @@ class Listener {
   }
 
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
-    caller.queuedMillis = performance.now() - caller.cameMillis;
+    caller.queuedMillis = this.clients.hasLongQueue ? performance.now() - caller.cameMillis : 0;
     const reply = new Reply(caller.client);
     const answer = yield* this.handling(textOf(Buffer.concat(chunks.splice(0))), caller, reply);
     const deliver = (text: Text) => {
