@@ -193,10 +193,16 @@ test("a chain that upgrades counts 250 accounts a block, and distrusts an earlie
 test("dust that is lost during a census is not in the total, whether or not it had been counted", () => {
   const chain = new Chain(alice, ...people);
   const { balances, utility } = chain.tx;
-  const leave = utility.batchAll([balances.transferAll(alice.id, true), balances.transferAllowDeath(alice.id, 5)]);
+  const leave = utility.batchAll([
+    balances.transferAll(alice.id, true),
+    balances.transferAllowDeath(alice.id, 5),
+  ]);
   while (chain.number < 4) chain.block();
   chain.block(people.map((person) => chain.sign(person, leave)));
-  assert.equal(chain.events().filter(({ event }) => event.method === "DustLost").length, people.length);
+  assert.equal(
+    chain.events().filter(({ event }) => event.method === "DustLost").length,
+    people.length,
+  );
   while (chain.read("balances.census")) chain.block();
   assert.equal(chain.read("balances.totalIssuance").toBigInt(), chain.money());
 });
