@@ -9,12 +9,26 @@ Nothing was lost, and it carried 790 a second again 5 s after the flood.
 2. A refusal grew dearer with the queue. Requests waited in a `Set`, and V8 finds its first member by passing over all the deleted ones. That was a tenth of the clients' time.
 3. Each refusal made an `Error` with its trace, and searched sixteen blocks for the payment.
 
-**Fix.** Late requests get a quarter of the time, whatever taking and refusing cost. The queues are arrays, and a refusal is a plain object.
+**Fix.** Late requests get a quarter of the time, whatever taking and refusing cost. Lateness counts only while about 256 requests wait. The queues are arrays, and a refusal is a plain object.
 
 | Not chosen | Why |
 |---|---|
 | Letting one late request in six pass | Taking costs ten times a refusal, so the queue would stop draining at a rate that it can drain today |
+| Letting any address have 256 waiting, however late, which was the first easing | On a starved node taking those filled the thread, so the queue never drained. See below |
 | Serving the newest first | Once the sockets are full, the newest that has been read is old too |
+
+**On real processes.** An Ordo served wallets beside one Kestrel validator, and shared four cores of a crowded machine with that and the lab. Taking a payment cost it about 1 ms there, and refusing one 0.15.
+One address flooded it for 14 s, or for 22 s in the first row. Each row is one run, and the machine's load differed.
+
+| Build | Offered a second | Finalized a second | A refusal's p99 | Afterwards | The history checker |
+|---|---|---|---|---|---|
+| With the quarter, and the 256 too | 7,000 | 351 | 9.9 s, and most had no answer | Still no answers 30 s later | Failed: requests were never read |
+| The quarter alone, under a load of 69 | 7,000 | 109 | 11 s | It had not drained when the run ended, 10 s later | Failed likewise |
+| The same, under a load of about 50 | 7,000 | 133 | 8.5 s | It drained in 8 s | Passed |
+| The same | 3,000 | 205 | 2.4 s | A p99 of 0.6 s, 2 s later | Passed |
+
+No accepted payment was lost in any. So such a node no longer stops taking payments, and recovers. But it carries about a third of what it could, and its refusals are slow, since reading and answering a request costs a sixth as much as taking it.
+`excess/mixed.toml` and `excess/several.toml` were not run with this build. The next step is to read, parse and refuse on another thread.
 
 **A wrong answer beside it.** A payment that was final over sixteen blocks ago could be refused as busy, which a wallet reads as "not accepted". The door now lets pass any whose nonce is used. That needs no memory, so it has no age.
 

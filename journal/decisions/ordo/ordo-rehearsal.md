@@ -28,6 +28,16 @@ A call runs again if a read differs, if it asked for a next key, or if the tolls
 
 The early block and the warm-up went. The warm-up had never run with slots as short as T.
 
+### An author's head start
+
+Among 600 real validators an Ordo then still took 87 ms to build 800 payments, against Kestrel's 11, and all that came meanwhile waited for another slot. Two thirds of it was the new trie.
+So just before a slot in which a node has one of the first two ranks, its thread also makes the state that the rehearsal has come to (`head-start.ts`). A root depends only on keys and values, so the block is written as corrections to that state. One that would need over half corrected starts from its parent.
+
+With 82% of 1,200 payments in the head start, ending a block took 17 and 20 ms, against 34 and 41 without. It stored 989 pages against 856. Those are two runs of one thread on a crowded machine.
+Importers could gain as much, for a sixth more disk and a third more work on the trie in every block. They do not get it, since crowded hosts gain only by less work.
+
+An author's three jobs are also sent together, where each used to wait for the node's thread. That was not measured alone.
+
 ## What was measured
 
 `bin/lab bench member --client ordo --rate 4000 --slot-millis 300 --seconds 35 --keys 10`, on the quiet machine, with three cores for the node and other such runs beside it. Each figure is one run.
@@ -75,12 +85,15 @@ With only 40 states kept, four passes of 6 to 9 s ran back to back at 4,000 a se
 - **A host three times slower missed every vote,** in a run with three cores. That run could not have passed, since it left the node one core's worth.
 - The test of next keys first passed with the rule taken out, because the call also read the key that it found.
 
+A second thread now validates while the first has over 512 waiting, since on a host three times slower one would be just too few. That is arithmetic, and was not measured.
+
 ## The lazy pool
 
 It was not built. It applies only to a node whose offers no peer wants, and on the mesh there is none. By the profile it could save about 35 µs of a payment's 480, since the signature is most of validating and must still be checked.
 
 ## What stands in the way
 
-- **The new trie,** which is two thirds of a replayed import. Two fifths of it is hashing, at seven calls and fourteen compressions for a payment. It could be rehearsed too, and the block applied as corrections to that state. By arithmetic that takes 15 ms off, and adds a third to the pages that are stored. It was not built, since crowded hosts gain only by less work.
+- **The new trie,** which is two thirds of a replayed import. Two fifths of it is hashing, at seven calls and fourteen compressions for a payment.
 - **A node that is behind gets no rehearsal,** nor does an author whose parent came late. A plain import still takes about 80 µs a payment, and no part of its profile has over a sixth.
+- **An author replays only 77 to 89% of its calls,** since it orders by priority what was rehearsed as it came. Its replay and its choosing take about 20 ms.
 - **A core in all is out of reach.** Scaled to 4,000 a second from a profile at 2,400 on the crowded machine, the payments' signatures take 0.26 cores, the votes' 0.11, the executing thread 0.3, the collector and compiler 0.15, and the node's thread and the wire about 0.6.
