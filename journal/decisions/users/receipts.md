@@ -30,6 +30,9 @@ Only the last was built, so the costs of the others are estimates. A transfer ha
 The last needs one rule, and no migration: a block's events are in its state until the pruner has synced them to a file. A folder of any earlier format has them from its oldest state on, and an archive writes nothing.
 No crash or leap of finality can open a gap, since the thread that would make the gap is the one that copies. Each file holds its program too, so nothing else must outlive it.
 
+It cost a validator 81 bytes written for each transfer. Its whole pruning thread took 6.2 µs for each, which includes the deleting that it did before, and the code's warming. The copy was not timed alone.
+That is one run of `receipts.js 1000 0 280` at `5a261a45`, with one core for the validator, on a crowded machine, and only its last minute or so was pruned.
+
 ## Any program
 
 The commands had a table of the shipped program's events and their lengths, which an upgrade would have outdated. The node instead walks each record by the metadata of the program that ran the block, and takes every `AccountId32` for an account that the event names.
