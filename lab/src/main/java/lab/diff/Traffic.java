@@ -1,5 +1,7 @@
 package lab.diff;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import kestrel.wallet.Amounts;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
 import kestrel.wallet.Era;
+import kestrel.wallet.StorageItem;
 import lab.Dice;
 import lab.ledger.Genesis;
 import lab.ledger.OddSigners;
@@ -22,15 +25,16 @@ import lab.ledger.Program;
 import lab.ledger.Sender;
 import lab.ledger.TrafficMix;
 import lab.ledger.Weighted;
+import org.jspecify.annotations.Nullable;
 
 /** Draws up a block's candidates: everyday traffic, laced with transactions that seek an edge. */
 final class Traffic {
   static final String EVERYDAY = "everyday";
 
-  /** A run of this program at these depths fills the stack (P10) exactly. */
-  private static final int FULL_DEPTH = 399;
+  /** A run of the current program at these depths fills the stack (P10) exactly. */
+  private static final int FULL_DEPTH = 391;
 
-  private static final int FULL_WIDE_DEPTH = 10;
+  private static final int FULL_WIDE_DEPTH = 15;
   private static final int MAX_MEMORY = 1 << 24;
   private static final long AMPLE_FUEL = 9_000_000;
   private static final int BLOCKS_AWAY = 7 * Cast.EPOCH_BLOCKS;
@@ -46,7 +50,10 @@ final class Traffic {
   private final TrafficMix mix;
   private final OddPairs pairs;
   private final Noise noise;
+  private final Wrappers wrappers;
   private final Weighted<Consumer<Offer>> edges;
+  private @Nullable Offer asked;
+  private boolean isFirstProgram;
 
   Traffic(Chain chain, Cast cast, double skew, Dice dice) {
     this.chain = chain;
@@ -57,6 +64,7 @@ final class Traffic {
         new TrafficMix(cast.users, cast.seed(), chain.genesis().hash(), shape, dice.nextLong());
     this.pairs = new OddPairs(dice, Call.MAX_KEY_BYTES);
     this.noise = new Noise(dice);
+    this.wrappers = new Wrappers(chain, cast, dice, this::user, mix::nextCall);
     this.edges =
         new Weighted<Consumer<Offer>>()
             .or(30, this::hoard)
@@ -72,6 +80,7 @@ final class Traffic {
             .or(5, offer -> offer.add("ECDSA", dice.oneOf(cast.ecdsaSigners), mix.nextCall()))
             .or(4, this::storeOnCredit)
             .or(5, this::mortal)
+            .or(30, this::wrap)
             .or(10, offer -> noise.add(offer, user(), mix.nextCall()));
   }
 
@@ -93,6 +102,22 @@ final class Traffic {
 
   Sender user() {
     return cast.user(mix.nextSender());
+  }
+
+  private void wrap(Offer offer) {
+    if (!runsFirstProgram(offer)) {
+      wrappers.add(offer);
+    }
+  }
+
+  /** By the head's code, since its last block may have been the last of another program. */
+  private boolean runsFirstProgram(Offer offer) {
+    if (asked != offer) {
+      byte[] code = chain.read(offer.branch(), StorageItem.CODE.key()).orElseThrow();
+      isFirstProgram = !new String(code, ISO_8859_1).contains("pallet_meta_tx");
+      asked = offer;
+    }
+    return isFirstProgram;
   }
 
   private void hoard(Offer offer) {
@@ -179,6 +204,9 @@ final class Traffic {
 
   /** Trading 21 narrow frames for 20 wide ones adds one unit, and the other way takes it off. */
   private void strainStack(Offer offer) {
+    if (runsFirstProgram(offer)) {
+      return;
+    }
     int over = dice.nextInt(2);
     Call call =
         new Call.Compute(0, FULL_DEPTH - 21 * over, FULL_WIDE_DEPTH + 20 * over, 0, AMPLE_FUEL);
@@ -199,7 +227,7 @@ final class Traffic {
 
   /** Half of these fail or abort midway, so that their writes must be undone under later reads. */
   private void oddBatch(Offer offer) {
-    int size = dice.oneOf(0, 1, 3, 6, Call.MAX_BATCH - 1);
+    int size = dice.oneOf(0, 1, 3, 6, 15);
     Supplier<Call> part = this::storageCall;
     List<Call> calls = new ArrayList<>(Stream.generate(part).limit(size).toList());
     switch (dice.nextInt(4)) {
