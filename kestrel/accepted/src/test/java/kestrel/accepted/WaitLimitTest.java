@@ -1,5 +1,6 @@
 package kestrel.accepted;
 
+import kestrel.crypto.Hash;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -164,6 +165,24 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void aFloodGivesWayUntilWhatItOutranksHasHadItsTurn() {
+    Transaction outranked = sentBy(WALLET, 0, 0);
+    submit(outranked, TILL);
+    for (int slot = 0; slot < 4; slot++) {
+      floodUntilRefused();
+      finalize(fill(2000, Set.of(outranked.hash())));
+    }
+    wallMillis += 4800;
+    floodUntilRefused();
+    assertThat(accepted.backlog()).isLessThanOrEqualTo(WaitLimit.LEAST_BACKLOG + FEW);
+
+    finalize(fill(2000));
+    wallMillis += 4800;
+    floodUntilRefused();
+    assertThat(accepted.backlog()).isGreaterThanOrEqualTo(2500);
+  }
+
+  @Test
   void delaysThatAnOverloadCausesDoNotLengthenTheQueue() {
     for (int slot = 0; slot < 12; slot++) {
       Block block = fill(0);
@@ -222,7 +241,11 @@ class WaitLimitTest extends RecordsFixture {
 
   /** The next slot's block, a second into that slot. */
   private Block fill(int count) {
-    Block block = extend(pool.offered(count, Set.of()).keySet().toArray(Transaction[]::new));
+    return fill(count, Set.of());
+  }
+
+  private Block fill(int count, Set<Hash> leftOut) {
+    Block block = extend(pool.offered(count, leftOut).keySet().toArray(Transaction[]::new));
     wallMillis = chain.genesis.params().slotStartMillis(block.header().slot()) + 1000;
     return block;
   }

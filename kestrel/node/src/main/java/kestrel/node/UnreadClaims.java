@@ -1,5 +1,7 @@
 package kestrel.node;
 
+import java.util.Map;
+import kestrel.protocol.wire.BoundedMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -23,13 +25,17 @@ import org.slf4j.LoggerFactory;
 final class UnreadClaims {
   private static final Logger log = LoggerFactory.getLogger(UnreadClaims.class);
 
+  private static final int HEADERS_KEPT = 256;
+
   private UnreadClaims() {}
 
   static void readAtStart(Store store, Signer signer) throws SignerException {
     var secrets = signer.claimSecrets();
+    // The keys of a node mostly go through the same few blocks.
+    Map<Long, Header> headers = new BoundedMap<>(HEADERS_KEPT);
     for (SigningLog each : signer.logs()) {
       ClaimSecret secret = requireNonNull(secrets.get(each.key()));
-      if (each.trusted() && doubtOf(each, secret, store) instanceof String doubt) {
+      if (each.trusted() && doubtOf(each, secret, store, headers) instanceof String doubt) {
         signer.carryOut(List.of(new SigningRequest.Distrust(each.key(), null)));
         log.warn(
             "The log of {} is no longer trusted, since {}. The key signs again once its new claim is final",
@@ -39,13 +45,12 @@ final class UnreadClaims {
     }
   }
 
-  private static @Nullable String doubtOf(SigningLog own, ClaimSecret secret, Store store) {
+  private static @Nullable String doubtOf(SigningLog own, ClaimSecret secret, Store store, Map<Long, Header> headers) {
     ChainParams params = store.genesis().params();
     long voted = own.votes().stream().mapToLong(vote -> vote.target().number()).max().orElse(0);
     long below = own.term().readUpTo(voted);
     for (long number = store.finalized().number(); number > below; number--) {
-      Hash hash = store.blocks().finalizedHash(number);
-      Header header = hash == null ? null : store.blocks().header(hash);
+      Header header = headers.computeIfAbsent(number, each -> finalizedAt(store, each));
       if (header == null) {
         return number > voted ? "this node lacks blocks that came after its last vote" : null;
       }
@@ -54,5 +59,9 @@ final class UnreadClaims {
       }
     }
     return null;
+  }
+
+  private static @Nullable Header finalizedAt(Store store, long number) {
+    return store.blocks().finalizedHash(number) instanceof Hash hash ? store.blocks().header(hash) : null;
   }
 }

@@ -161,10 +161,12 @@ public final class BlockService {
 
   /**
    * Spends the wait for peers on the last blocks again, so that the first new one meets a warm JIT.
+   * Each block that it has missed will do that as well, and a rehearsal would only delay it.
    */
   private void rehearse() {
     Block block = blocks.block(store.finalized().hash());
-    for (int i = 0; i < REHEARSALS && !working && block != null; i++) {
+    long missed = store.genesis().params().slotAt(clock.wallMillis()) - store.finalized().slot();
+    for (long i = Math.max(0, missed); i < REHEARSALS && !working && block != null; i++) {
       Hash parent = block.header().parentHash();
       if (block.body().size() == 0 || !store.hasState(parent)) {
         return;
