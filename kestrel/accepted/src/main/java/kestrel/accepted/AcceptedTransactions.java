@@ -65,7 +65,12 @@ public final class AcceptedTransactions {
    * is kept until it is final (R5). A group costs far less than its members would alone.
    */
   public List<SubmitResult> acceptAll(List<ClientTransaction> all, String address) {
-    return reported(busyCheck.screen(all, address, passed -> take(passed, address, true)));
+    return acceptAll(all, address, 0);
+  }
+
+  /** The same when the node has been behind with reading this client's requests for so long. */
+  public List<SubmitResult> acceptAll(List<ClientTransaction> all, String address, long behindMillis) {
+    return reported(busyCheck.screen(all, address, behindMillis, passed -> take(passed, address, true)));
   }
 
   public SubmitResult accept(

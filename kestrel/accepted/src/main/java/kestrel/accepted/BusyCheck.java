@@ -33,12 +33,12 @@ final class BusyCheck {
   /** The result for each, which {@code take} gives for those that pass. */
   List<SubmitResult> screen(
       List<ClientTransaction> all,
-      String address,
+      String address, long behindMillis,
       Function<List<ClientTransaction>, List<SubmitResult>> take) {
     List<SubmitResult> results = new ArrayList<>(all.size());
     while (results.size() < all.size()) {
       List<ClientTransaction> rest = all.subList(results.size(), all.size());
-      int passed = pool.locked(() -> countPassing(address, roomAmong(rest, address)));
+      int passed = pool.locked(() -> countPassing(address, roomAmong(rest, address, behindMillis)));
       if (passed == 0) {
         results.addAll(screenByName(rest, address, take));
       } else {
@@ -52,8 +52,8 @@ final class BusyCheck {
     return results;
   }
 
-  private int roomAmong(List<ClientTransaction> submissions, String address) {
-    long room = waitLimit.room(address) - passing.getOrDefault(address, 0);
+  private int roomAmong(List<ClientTransaction> submissions, String address, long behindMillis) {
+    long room = waitLimit.room(address, behindMillis) - passing.getOrDefault(address, 0);
     return Math.clamp(room, 0, submissions.size());
   }
 

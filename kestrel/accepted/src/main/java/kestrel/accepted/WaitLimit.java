@@ -232,8 +232,12 @@ public final class WaitLimit {
     return ready.total() + inBlocks;
   }
 
-  /** How many more this address may submit, whatever they are. It may be below 0. */
-  long room(String address) {
+  /**
+   * How many more this address may submit, whatever they are. It may be below 0.
+   *
+   * @param behindMillis a node that is slower than the network has its queue in the client's socket
+   */
+  long room(String address, long behindMillis) {
     if (!refuses) {
       return Long.MAX_VALUE;
     }
@@ -241,6 +245,9 @@ public final class WaitLimit {
     Waiting own = waiting.getOrDefault(address, NOTHING);
     long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
     long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+    if (behindMillis > (isHeld ? params.gossipMillis() / 4 : units(1))) {
+      return few - own.all;
+    }
     long byOwn = Math.max(few - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
     return Math.max(mostBacklog(isHeld) - backlog(), byOwn);
   }

@@ -183,6 +183,20 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void aNodeThatCannotKeepUpWithAClientRefusesItThoughTheBacklogIsShort() {
+    assertThat(takenOfFifty(0, 6000)).isEqualTo(50);
+    assertThat(takenOfFifty(1, 6001)).isZero();
+    assertThat(takenOfFifty(1, 251)).as("it is held now").isZero();
+    assertThat(takenOfFifty(1, 250)).isEqualTo(50);
+  }
+
+  private long takenOfFifty(int nonce, long behindMillis) {
+    var all =
+        IntStream.range(0, 50).mapToObj(i -> new ClientTransaction(sentBy(i, nonce, 0), null)).toList();
+    return accepted.acceptAll(all, FLOOD, behindMillis).stream().filter(SubmitResult::isTaken).count();
+  }
+
+  @Test
   void delaysThatAnOverloadCausesDoNotLengthenTheQueue() {
     for (int slot = 0; slot < 12; slot++) {
       Block block = fill(0);

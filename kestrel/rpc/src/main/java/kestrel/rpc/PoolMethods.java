@@ -91,7 +91,8 @@ record PoolMethods(
             offers.stream()
                 .map(each -> new ClientTransaction(each.transaction(), each.watcher()))
                 .toList(),
-            calls.getFirst().address());
+            calls.getFirst().address(),
+            calls.getFirst().behindMillis());
     for (int i = 0; i < calls.size(); i++) {
       Offer offer = offers.get(i);
       Offer.Judged judged = new Offer.Judged(results.get(i), now.finalized(), standing);

@@ -16,13 +16,15 @@ import tools.jackson.databind.JsonNode;
 public final class Arguments {
   private final JsonNode values;
   private final String address;
+  private final long behindMillis;
   private final Set<Hash> accepted;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
   private @Nullable Object prepared;
   private boolean waitsBriefly;
   private @Nullable CompletableFuture<?> news;
 
-  Arguments(JsonNode values, String address, Set<Hash> accepted) {
+  Arguments(JsonNode values, String address, Set<Hash> accepted, long behindMillis) {
+    this.behindMillis = behindMillis;
     this.accepted = accepted;
     this.values = values;
     this.address = address;
@@ -31,6 +33,11 @@ public final class Arguments {
   /** Of the client, whose share pays for whatever the call leaves behind (R4). */
   public String address() {
     return address;
+  }
+
+  /** For how long the node has read its client's socket more slowly than that was filled. */
+  public long behindMillis() {
+    return behindMillis;
   }
 
   /** What its {@link Methods.Group} has left for the call, if it was in one. */

@@ -212,6 +212,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
   }
 
   private void endRead() {
+    requests.pace.noteRead(bytesRead, System.nanoTime());
     if (!isResting && requests.pace.shouldRestAfter(bytesRead, System.nanoTime())) {
       isResting = true;
       Runnable readOn =

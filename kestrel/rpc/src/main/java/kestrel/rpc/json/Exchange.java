@@ -40,6 +40,9 @@ final class Exchange {
 
   boolean isPaused;
 
+  /** As {@link Arguments#behindMillis}. */
+  long behindMillis;
+
   /** What the paused call waits for. With nothing, it is tried again after a moment. */
   @Nullable CompletableFuture<?> news;
 

@@ -1,5 +1,6 @@
 package kestrel.rpc.json;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,6 +18,9 @@ final class ReadPace {
   private int calls;
   private boolean wasLastWindowShort;
 
+  /** When the reads began that have all been full. Null if the last was not. */
+  private @Nullable Long fullSinceNanos;
+
   ReadPace(long nowNanos) {
     windowBeganNanos = nowNanos;
   }
@@ -29,6 +33,19 @@ final class ReadPace {
       windowBeganNanos = nowNanos;
       calls = 0;
     }
+  }
+
+  synchronized void noteRead(int bytes, long nowNanos) {
+    if (bytes < READ_BYTES) {
+      fullSinceNanos = null;
+    } else if (fullSinceNanos == null) {
+      fullSinceNanos = nowNanos;
+    }
+  }
+
+  /** For how long the node has been unable to empty the socket, in which requests wait unseen. */
+  synchronized long behindMillis(long nowNanos) {
+    return fullSinceNanos == null ? 0 : TimeUnit.NANOSECONDS.toMillis(nowNanos - fullSinceNanos);
   }
 
   /** A long read may have left more behind. */

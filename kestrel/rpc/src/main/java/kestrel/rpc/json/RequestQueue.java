@@ -156,6 +156,7 @@ final class RequestQueue {
               && (next.paused != null || pausing.size() < MAX_PAUSING);
       unansweredBytes.addAndGet(next.paused == null ? 0 : -exchange.heldBytes());
       exchange.isRepeat = next.isRepeat;
+      exchange.behindMillis = pace.behindMillis(System.nanoTime());
       begun.add(new Begun(next, exchange));
       if (!(exchange.group() instanceof Methods.Group group)
           || !(calls.isEmpty() || group.equals(calls.getFirst().group()))) {

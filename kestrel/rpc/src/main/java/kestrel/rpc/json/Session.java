@@ -178,7 +178,7 @@ final class Session {
         request,
         name,
         method,
-        new Arguments(params, address, exchange.accepted),
+        new Arguments(params, address, exchange.accepted, exchange.behindMillis),
         method instanceof Methods.Subscribe subscribe ? reserve(subscribe) : null);
   }
 
