@@ -37,6 +37,9 @@ public final class WaitLimit {
   /** The surplus that all addresses together may have waiting. */
   private static final int FOR_LIGHT_USERS = 8_192;
 
+  /** An address that sends faster than the node can even refuse still has so many waiting. */
+  static final int WHILE_BEHIND = 512;
+
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
 
@@ -245,11 +248,10 @@ public final class WaitLimit {
     Waiting own = waiting.getOrDefault(address, NOTHING);
     long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
     long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
-    if (behindMillis > (isHeld ? params.gossipMillis() / 4 : units(1))) {
-      return few - own.all;
-    }
     long byOwn = Math.max(few - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
-    return Math.max(mostBacklog(isHeld) - backlog(), byOwn);
+    long room = Math.max(mostBacklog(isHeld) - backlog(), byOwn);
+    boolean isBehind = behindMillis > (isHeld ? params.gossipMillis() / 4 : units(1));
+    return isBehind ? Math.min(room, WHILE_BEHIND - own.all) : room;
   }
 
   boolean outbids(long tip) {

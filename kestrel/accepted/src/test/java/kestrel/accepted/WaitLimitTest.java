@@ -184,10 +184,12 @@ class WaitLimitTest extends RecordsFixture {
 
   @Test
   void aNodeThatCannotKeepUpWithAClientRefusesItThoughTheBacklogIsShort() {
-    assertThat(takenOfFifty(0, 6000)).isEqualTo(50);
-    assertThat(takenOfFifty(1, 6001)).isZero();
-    assertThat(takenOfFifty(1, 251)).as("it is held now").isZero();
-    assertThat(takenOfFifty(1, 250)).isEqualTo(50);
+    for (int nonce = 0; nonce < 10; nonce++) {
+      assertThat(takenOfFifty(nonce, 6000)).isEqualTo(50);
+    }
+    assertThat(takenOfFifty(10, 6001)).isEqualTo(WaitLimit.WHILE_BEHIND - 500);
+    assertThat(takenOfFifty(11, 251)).as("it is held now").isZero();
+    assertThat(takenOfFifty(11, 250)).isEqualTo(50);
   }
 
   private long takenOfFifty(int nonce, long behindMillis) {

@@ -8,6 +8,16 @@ class ReadPaceTest {
   private static final long SECOND = 1_000_000_000;
 
   @Test
+  void aNodeIsBehindFromItsFirstFullReadUntilAShortOne() {
+    ReadPace socket = new ReadPace(0);
+    socket.noteRead(ReadPace.READ_BYTES, 1_000_000);
+    socket.noteRead(ReadPace.READ_BYTES, 5_000_000);
+    assertThat(socket.behindMillis(8_000_000)).isEqualTo(7);
+    socket.noteRead(100, 9_000_000);
+    assertThat(socket.behindMillis(20_000_000)).isZero();
+  }
+
+  @Test
   void onlyAClientThatStreamsRestsAndNotWhileItHasMoreToBeRead() {
     assertThat(afterASecondOf(500).shouldRestAfter(400, SECOND)).isFalse();
     ReadPace streaming = afterASecondOf(2_000);
