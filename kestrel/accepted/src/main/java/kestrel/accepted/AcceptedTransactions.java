@@ -69,8 +69,10 @@ public final class AcceptedTransactions {
   }
 
   /** The same when the node has been behind with reading this client's requests for so long. */
-  public List<SubmitResult> acceptAll(List<ClientTransaction> all, String address, long behindMillis) {
-    return reported(busyCheck.screen(all, address, behindMillis, passed -> take(passed, address, true)));
+  public List<SubmitResult> acceptAll(
+      List<ClientTransaction> all, String address, long behindMillis) {
+    return reported(
+        busyCheck.screen(all, address, behindMillis, passed -> take(passed, address, true)));
   }
 
   public SubmitResult accept(

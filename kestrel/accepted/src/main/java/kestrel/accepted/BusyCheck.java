@@ -33,7 +33,8 @@ final class BusyCheck {
   /** The result for each, which {@code take} gives for those that pass. */
   List<SubmitResult> screen(
       List<ClientTransaction> all,
-      String address, long behindMillis,
+      String address,
+      long behindMillis,
       Function<List<ClientTransaction>, List<SubmitResult>> take) {
     List<SubmitResult> results = new ArrayList<>(all.size());
     while (results.size() < all.size()) {

@@ -214,7 +214,6 @@ public final class WaitLimit {
   private boolean isAnyStarving() {
     forgetOldArrivals();
     return arrivals.peekFirst() instanceof Arrival oldest
-        && !Boolean.getBoolean("door.starve")
         && wallMillis.getAsLong() - oldest.atMillis > 2 * shortSpanMillis();
   }
 

@@ -1,6 +1,5 @@
 package kestrel.accepted;
 
-import kestrel.crypto.Hash;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -194,8 +194,12 @@ class WaitLimitTest extends RecordsFixture {
 
   private long takenOfFifty(int nonce, long behindMillis) {
     var all =
-        IntStream.range(0, 50).mapToObj(i -> new ClientTransaction(sentBy(i, nonce, 0), null)).toList();
-    return accepted.acceptAll(all, FLOOD, behindMillis).stream().filter(SubmitResult::isTaken).count();
+        IntStream.range(0, 50)
+            .mapToObj(i -> new ClientTransaction(sentBy(i, nonce, 0), null))
+            .toList();
+    return accepted.acceptAll(all, FLOOD, behindMillis).stream()
+        .filter(SubmitResult::isTaken)
+        .count();
   }
 
   @Test

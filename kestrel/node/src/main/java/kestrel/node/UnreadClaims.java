@@ -1,16 +1,16 @@
 package kestrel.node;
 
-import java.util.Map;
-import kestrel.protocol.wire.BoundedMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import kestrel.crypto.Hash;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.wire.BoundedMap;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.store.Store;
@@ -45,7 +45,8 @@ final class UnreadClaims {
     }
   }
 
-  private static @Nullable String doubtOf(SigningLog own, ClaimSecret secret, Store store, Map<Long, Header> headers) {
+  private static @Nullable String doubtOf(
+      SigningLog own, ClaimSecret secret, Store store, Map<Long, Header> headers) {
     ChainParams params = store.genesis().params();
     long voted = own.votes().stream().mapToLong(vote -> vote.target().number()).max().orElse(0);
     long below = own.term().readUpTo(voted);
@@ -62,6 +63,8 @@ final class UnreadClaims {
   }
 
   private static @Nullable Header finalizedAt(Store store, long number) {
-    return store.blocks().finalizedHash(number) instanceof Hash hash ? store.blocks().header(hash) : null;
+    return store.blocks().finalizedHash(number) instanceof Hash hash
+        ? store.blocks().header(hash)
+        : null;
   }
 }

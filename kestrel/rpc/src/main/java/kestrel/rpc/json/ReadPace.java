@@ -1,7 +1,7 @@
 package kestrel.rpc.json;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a socket should be left unread for a moment. Submissions cost far less in groups, but a
