@@ -80,7 +80,7 @@ So the clients of a node that refuses do lose to those of one that does not. We 
 
 ### On a quiet machine
 
-[The results](../../../docs/results/overload.md) have three seeds of `d2214fff`, in turn with 0.2.0. Its virtual cores waited for the host for 1.5 to 2.1 s in all in a run, and 0.9 to 9.8 s in those of 0.2.0.
+Three seeds of `d2214fff` ran in turn with 0.2.0. At 6,800 offered it finalized 2,317 to 2,727 with a p99 of 2.2 to 2.5 s, and 0.2.0 521 to 1,164. [The next page](steady-under-overload.md) goes on from there. Its virtual cores waited for the host for 1.5 to 2.1 s in all in a run, and 0.9 to 9.8 s in those of 0.2.0.
 
 - At 2 C the network finalized two to five times what 0.2.0 did, and was back at a p99 of 0.9 s within 5 s.
 - **At 4 C it was not.** Refusals and acceptances both had a p99 of over 30 s, so the queue stands before the check. It is the lab's sender or the node's sockets. Comparing when the lab sent a payment with when it meant to would tell.

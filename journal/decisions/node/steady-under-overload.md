@@ -30,7 +30,8 @@ And each wallet's node gave those 1,024 anew, so many nodes made a long queue.
 | Leave out of its count those that overtook a backlog that was full | `2b9ec395`. **Wrong:** 8% were still refused (shared). What had come while the backlog was short counted against it, once the flood had refilled that |
 | Count those that had a full backlog ahead, beside its pace | **Chosen** |
 
-MANY
+The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were at an Ordo that had the first rules. The p99 was 10.5 s.
+MANY2
 
 ## Room comes back evenly
 
@@ -51,4 +52,35 @@ The span also followed the least delay of the last 8U, which an overload raises:
 | Cap every block at 5/4 of the pace, always | Not built. A step in the load would wait for seconds |
 | Cap it so once large blocks have been slow for 3U, and keep a loaded node above 7/8 of the pace | **Chosen.** A crash is over sooner, and needs large blocks to catch up |
 
-FIGURES
+## A node that is itself the slow part
+
+A cold wallet's node, offered 5,000 a second (shared), validated about 1,200. The network's backlog stayed short, so it refused nothing, and answers came over 30 s late: the queue was in the socket.
+
+| Option | Verdict |
+|---|---|
+| Read thousands of requests ahead, and time them | Not built. Thirty such connections would fill the bound on bytes, and be dropped |
+| Time how long every read has been full | **Chosen.** It costs no memory. Past U, or T/4 once refused, the address may have 512 waiting |
+
+With 16 in place of 512, refusals in that staging came 7 to 15 s late. A node with a core to itself, offered 6,000, refused 2 to 5 s late, and took 130 to 1,280 a second (both shared). Cold, it could hardly refuse as fast as it was asked. The 512 have only a unit test.
+
+## What ranks lowest
+
+A queue that never empties starves its lowest priority, however short it is. So a held address's span is halved while any payment has waited for two spans.
+We built that for waits of 55 s among 600 validators, which then proved to be retries. Those accepted at once had a p99 of 3.4 s for transfers, and 4.2 s for other calls.
+STARVE
+
+## Figures
+
+Three validators with 60 keys on two cores, and a wallet's node, offered 9,000 a second (shared). Once warm they finalized 3,160 to 4,020 a second, with a p99 of 1.5 to 1.9 s, one block a slot, and no build that ran out of time.
+The first 5 s had a p99 of 4.2 s. We did not run the even room, the longer memory and the block limit each alone. [The results](../../../docs/results/overload.md) have the quiet machine's runs.
+
+A first set of runs there was spoilt: its virtual cores waited 270 to 720 s for the host in each.
+
+## What stands in the way
+
+- **Fixed costs.** A validator with 0.75 of a core spent 0.3 on votes and messages, and 0.07 compiling, after over a minute. So C moved between under 1,700 and 2,400 with the machine's other work.
+- **The JIT.** Twice in a node's first minute it warms vector code, and all nodes do so together, since each counts the same signatures and hashes. We saw waits of 2 to 5 s at about those counts, and did not trace them. A random count for each node is untried.
+- **The floor of 2,048.** At 1,700 a second that alone is a wait of 1.2 s.
+- **The onset.** 6,144 are taken before an address is held, which is 2.5 s of work at 2,400 a second. Fewer would refuse 4,000 a second that begin at once.
+- **A node that refuses nothing** validates all that it is offered, and its notices then came tens of seconds late. Which thread falls behind is not traced.
+

@@ -39,3 +39,26 @@ A restart within the rehearsal was tried and removed: a restarted key may not se
 We thought that 30% returning was slow because serving them delayed the voters. The traces showed late blocks instead. A returned key votes six slots before it may seal, so it counted as heard, and its slots waited for a backup, once for 3 s.
 It now goes last for 7U after a `silent` heartbeat (B8). We first counted `untrusted` too, which would have let a standby take a working key's turns away for ever.
 The p99 is 7.0 s against 8.0 and 8.3 at `25bae47e`, together with quicker imports and gossip, which we did not part from it.
+
+## On short slots, under load
+
+A validator with 150 keys on two cores was down for 2 s. At `8c6adde0`, at 2,400 payments a second on the quiet machine, it listened after 3.0 to 3.5 s, first imported after 5.3 to 8.9, was caught up after 7.5 to 11.1, and voted after 9.1 to 15.9.
+The floor is the start, about five round trips for the blocks, their import, and then a claim's block and finality: about 4.5 s.
+
+Both cores are full from the start until it is caught up, and the two compilers take a third. Blocks pile up meanwhile, so a slow start costs twice.
+These are single restarts on a shared machine, at 1,500 a second:
+
+| | Caught up after, s | Voting after, s |
+|---|---|---|
+| Resting in arrears at once, as before | 6.4 | 8.7 |
+| **Listening for a twin first** | 5.8; 7.1 | 7.7; 8.7 |
+| **And with no rehearsal of old blocks** | 5.4 | 6.7 |
+
+- The 2T that a key waits for a twin's vote began anew after the rest in arrears. A node now puts that rest off until the wait is served. The time from being caught up to voting fell from 2.3 s to between 1.3 and 1.9.
+- Each missed slot now takes the place of one of the eight rehearsals.
+- Looking for others' claims read and hashed the same headers for every key. That was 6 of the main thread's 10 samples, even once the hashes were spared. The headers are now read once.
+- Compiler threads at nice 10 gave nothing that we could tell from noise: caught up after 4.5, 7.5 and 8.4 s, against 4.8 to 7.4.
+- The start cache already holds method profiles, and an earlier trial of a longer training gained nothing. Starting with Flight Recorder turns that cache off, so these profiles are thread dumps.
+
+**What stands in the way.** From listening to the first import took 1.4 to 2.9 s here, and up to 5.6 on the quiet machine, of which the import is 0.5. That is not traced.
+Opening 150 signing logs and their mirror was a third of the main thread's work.
