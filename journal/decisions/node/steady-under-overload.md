@@ -65,9 +65,9 @@ With 16 in place of 512, refusals in that staging came 7 to 15 s late. A node wi
 
 ## What ranks lowest
 
-A queue that never empties starves its lowest priority, however short it is. So a held address's span is halved while any payment has waited for two spans.
+A queue that never empties starves its lowest priority, however short it is. `f1e18154` halved a held address's span while any payment had waited for two spans.
 We built that for waits of 55 s among 600 validators, which then proved to be retries. Those accepted at once had a p99 of 3.4 s for transfers, and 4.2 s for other calls.
-STARVE
+So it had little to gain, and would often hold such a network at its floor. We removed it with no run that compares the two.
 
 ## Figures
 

@@ -232,7 +232,7 @@ final class Acceptance {
     KeptTransaction kept = keep(saved, tip, place);
     kept.earnsCredit = toPool != null;
     if (!request.isCopy()) {
-      records.setClient(kept, request.address, saved.priority(), isBehindGap);
+      records.setClient(kept, request.address, saved.priority());
     }
     return join(kept, request, result);
   }

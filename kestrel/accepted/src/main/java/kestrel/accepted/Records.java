@@ -140,8 +140,8 @@ final class Records {
     all().forEach(KeptTransaction::dismissWatchers);
   }
 
-  void setClient(KeptTransaction kept, String address, long priority, boolean isBehindGap) {
-    kept.arrival = waitLimit.kept(address, priority, isBehindGap);
+  void setClient(KeptTransaction kept, String address, long priority) {
+    kept.arrival = waitLimit.kept(address, priority);
   }
 
   private NonceRecord open(Claim claim) {

@@ -47,31 +47,17 @@ public final class WaitLimit {
   private static final int DELAY_MEMORY_UNITS = 128;
 
   private static final int TOLERATED_UNITS = 3;
-
-  /** One that has waited so long is kept back by something other than the queue. */
-  private static final int STUCK_UNITS = 16;
-
   private static final int HELD_UNITS = 2;
   private static final int LONGEST_DELAY_UNITS = 2;
   private static final int TIPS = 63;
   private static final int MAX_ADDRESSES = 8_192;
 
-  /** Who sent a kept transaction first, and when. */
-  static final class Arrival {
-    private final String address;
-    private final long atMillis;
-
-    /** Whether too long a backlog then ranked ahead of it. */
-    private final boolean isSurplus;
-
-    private boolean isReleased;
-
-    private Arrival(String address, long atMillis, boolean isSurplus) {
-      this.address = address;
-      this.atMillis = atMillis;
-      this.isSurplus = isSurplus;
-    }
-  }
+  /**
+   * Who sent a kept transaction first.
+   *
+   * @param isSurplus whether too long a backlog then ranked ahead of it
+   */
+  record Arrival(String address, boolean isSurplus) {}
 
   /** An address's kept transactions, and how many of them are surplus. */
   private static final class Waiting {
@@ -92,10 +78,6 @@ public final class WaitLimit {
   private final boolean refuses;
   private final Deque<Unfinalized> unfinalized = new ArrayDeque<>();
   private final Deque<Finalized> lately = new ArrayDeque<>();
-
-  /** Those that could run when they came, from the oldest that still waits. */
-  private final Deque<Arrival> arrivals = new ArrayDeque<>();
-
   private final Pace pace;
   private final ReadyRanks ready = new ReadyRanks();
   private final Map<String, Waiting> waiting = new HashMap<>();
@@ -184,37 +166,18 @@ public final class WaitLimit {
     ready.change(priority, by);
   }
 
-  Arrival kept(String address, long priority, boolean isBehindGap) {
+  Arrival kept(String address, long priority) {
     long most = mostBacklog(isHeld(address));
     // It is among the ready itself.
     Arrival arrival =
         new Arrival(
-            address, wallMillis.getAsLong(), !ready.areFewerFrom(priority, most - inBlocks + 1));
+            address, !ready.areFewerFrom(priority, most - inBlocks + 1));
     count(arrival, 1);
-    if (!isBehindGap) {
-      forgetOldArrivals();
-      arrivals.addLast(arrival);
-    }
     return arrival;
   }
 
   void released(Arrival arrival) {
-    arrival.isReleased = true;
     count(arrival, -1);
-  }
-
-  private void forgetOldArrivals() {
-    while (arrivals.peekFirst() instanceof Arrival first
-        && (first.isReleased || !isWithin(STUCK_UNITS, first.atMillis))) {
-      arrivals.removeFirst();
-    }
-  }
-
-  /** What ranks lowest is taken only by a block that empties the pool, however short the queue. */
-  private boolean isAnyStarving() {
-    forgetOldArrivals();
-    return arrivals.peekFirst() instanceof Arrival oldest
-        && wallMillis.getAsLong() - oldest.atMillis > 2 * shortSpanMillis();
   }
 
   private void count(Arrival arrival, int by) {
@@ -274,7 +237,7 @@ public final class WaitLimit {
     if (!isHeld) {
       return Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
     }
-    return shortSpanMillis() / (isAnyStarving() ? 2 : 1) - withheldMillis();
+    return shortSpanMillis() - withheldMillis();
   }
 
   private boolean isHeld(String address) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -165,24 +164,6 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  void aFloodGivesWayUntilWhatItOutranksHasHadItsTurn() {
-    Transaction outranked = sentBy(WALLET, 0, 0);
-    submit(outranked, TILL);
-    for (int slot = 0; slot < 4; slot++) {
-      floodUntilRefused();
-      finalize(fill(2000, Set.of(outranked.hash())));
-    }
-    wallMillis += 4800;
-    floodUntilRefused();
-    assertThat(accepted.backlog()).isLessThanOrEqualTo(WaitLimit.LEAST_BACKLOG + FEW);
-
-    finalize(fill(2000));
-    wallMillis += 4800;
-    floodUntilRefused();
-    assertThat(accepted.backlog()).isGreaterThanOrEqualTo(2500);
-  }
-
-  @Test
   void aNodeThatCannotKeepUpWithAClientRefusesItThoughTheBacklogIsShort() {
     for (int nonce = 0; nonce < 10; nonce++) {
       assertThat(takenOfFifty(nonce, 6000)).isEqualTo(50);
@@ -261,11 +242,7 @@ class WaitLimitTest extends RecordsFixture {
 
   /** The next slot's block, a second into that slot. */
   private Block fill(int count) {
-    return fill(count, Set.of());
-  }
-
-  private Block fill(int count, Set<Hash> leftOut) {
-    Block block = extend(pool.offered(count, leftOut).keySet().toArray(Transaction[]::new));
+    Block block = extend(pool.offered(count, Set.of()).keySet().toArray(Transaction[]::new));
     wallMillis = chain.genesis.params().slotStartMillis(block.header().slot()) + 1000;
     return block;
   }
