@@ -31,7 +31,6 @@ And each wallet's node gave those 1,024 anew, so many nodes made a long queue.
 | Count those that had a full backlog ahead, beside its pace | **Chosen** |
 
 The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were at an Ordo that had the first rules. The p99 was 10.5 s.
-MANY2
 
 ## Room comes back evenly
 
