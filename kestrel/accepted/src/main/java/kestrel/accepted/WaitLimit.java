@@ -169,9 +169,7 @@ public final class WaitLimit {
   Arrival kept(String address, long priority) {
     long most = mostBacklog(isHeld(address));
     // It is among the ready itself.
-    Arrival arrival =
-        new Arrival(
-            address, !ready.areFewerFrom(priority, most - inBlocks + 1));
+    Arrival arrival = new Arrival(address, !ready.areFewerFrom(priority, most - inBlocks + 1));
     count(arrival, 1);
     return arrival;
   }
