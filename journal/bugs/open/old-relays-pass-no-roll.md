@@ -10,4 +10,4 @@
 
 **Why it is left.** No cure was built. One to try is to have each node work out the list from the heartbeats that it holds, when no roll comes. One faulty member could spoil that, but it needs no message.
 
-**Test.** None in the repository.
+**Expected failure.** `OutageStoriesTest.keysResumeBehindSuchARelay`, whose relay is today's engine with no features.

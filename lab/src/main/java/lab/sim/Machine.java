@@ -44,6 +44,9 @@ final class Machine {
   /** The highest block that it has ever finalized, whatever it has lost since. */
   long highestFinalized;
 
+  /** Like version 0.2.0, it has no feature (N3.1). Only a relay is a fair copy of that. */
+  boolean isOld;
+
   boolean hasBug;
   Quirk quirk = Quirk.NONE;
   @Nullable SimulatedSigner signer;

@@ -1,5 +1,6 @@
 package lab.sim;
 
+import kestrel.protocol.wire.Roll;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -175,9 +176,22 @@ final class SimulatedNode {
         || world.scenario.has(Fault.MANY_HOPS);
   }
 
-  /** In a quarter of the runs, every third machine is as deaf and dumb to them as version 0.2.0. */
-  private boolean knowsWords() {
-    return (world.genesis.hash().w0() & 3) != 0 || machine.index % 3 != 0;
+  /** In a quarter of the runs, every third machine knows no words. */
+  private Set<Feature> features() {
+    if (machine.isOld) {
+      return Set.of();
+    }
+    return (world.genesis.hash().w0() & 3) != 0 || machine.index % 3 != 0
+        ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS)
+        : Set.of(Feature.ROLLS);
+  }
+
+  private boolean knows(Message message) {
+    return switch (message) {
+      case Words _ -> features().contains(Feature.WORDS);
+      case Roll _ -> features().contains(Feature.ROLLS);
+      default -> true;
+    };
   }
 
   List<PeerId> peers() {
@@ -445,7 +459,7 @@ final class SimulatedNode {
       world.promises.told(machine, status.finalized());
     }
     Message said = traitor == null ? message : traitor.twist(message);
-    if (said != null && (knowsWords() || !(said instanceof Words))) {
+    if (said != null && knows(said)) {
       world.strangers.overhear(this, links.get(peer), said);
       send(peer, said);
     }
@@ -549,11 +563,7 @@ final class SimulatedNode {
     Scenario scenario = world.scenario;
     return new NetworkSettings(
         machine.identity,
-        Feature.append(
-            "kestrel",
-            knowsWords()
-                ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS)
-                : Set.of(Feature.ROLLS)),
+        Feature.append("kestrel", features()),
         null,
         signer.peerProofs(machine.identity),
         List.copyOf(machine.bootNodes),

@@ -38,7 +38,8 @@ class OutageStoriesTest {
               number,
               name.equals("waiting sets") ? 1 : 0,
               name.endsWith("failover"),
-              name.endsWith("sentries"));
+              name.endsWith("sentries"),
+              name.contains("old relay"));
       switch (name) {
         case "restored machine" -> story.restoreAMachineThatVotedUnheard();
         case "failover" -> story.failOver(60);
@@ -52,6 +53,8 @@ class OutageStoriesTest {
         case "skip behind sentries" -> story.skipTheRound();
         case "restart behind wrong sentries" -> story.restartBehindWrongClocks();
         case "restart behind slow sentries" -> story.restartBehindSlowClocks();
+        case "restart behind an old relay" -> story.restartAll();
+        case "crash behind an old relay" -> story.stopAThird();
         case "old folders" -> story.restoreOldFoldersOnOverAThird(false);
         case "folders of an earlier term" -> story.restoreOldFoldersOnOverAThird(true);
         case "rolling outage" -> story.bringBackTheFirstToFail();
@@ -67,11 +70,12 @@ class OutageStoriesTest {
     private final List<Machine> members;
     private final int tolerated;
 
-    Story(long number, int changeEvery, boolean hasStandby, boolean hasSentries) {
+    Story(long number, int changeEvery, boolean hasStandby, boolean hasSentries, boolean hasOldRelay) {
       Dice dice = new Dice(1, number);
-      int size = dice.oneOf(4, 7);
+      int size = hasOldRelay ? 10 : dice.oneOf(4, 7);
+      int relays = hasSentries ? size : hasOldRelay ? 1 : 0;
       List<Scenario.Role> roles =
-          new ArrayList<>(Collections.nCopies(hasSentries ? 2 * size : size, Scenario.Role.SOUND));
+          new ArrayList<>(Collections.nCopies(size + relays, Scenario.Role.SOUND));
       if (hasStandby) {
         roles.set(size - 1, Scenario.Role.TWIN);
       }
@@ -86,12 +90,13 @@ class OutageStoriesTest {
               hasStandby ? List.of(Fault.TWINS) : List.of(),
               25,
               10,
-              !hasSentries,
+              relays == 0,
               false);
       world = new World(dice, scenario, null);
       world.isHealed = true;
       run = new Run(world, number);
-      members = dice.shuffled(hasSentries ? hideBehindSentries(size) : world.machines);
+      members = dice.shuffled(relays > 0 ? hideBehindSentries(size) : world.machines);
+      world.machines.getLast().isOld = hasOldRelay;
       tolerated = (size - 1) / 3;
       world.machines.getLast().isRetired = hasStandby;
       run.boot();
@@ -270,10 +275,10 @@ class OutageStoriesTest {
 
     /** Each member's only peer is a full node of its own. Gives the members. */
     private List<Machine> hideBehindSentries(int size) {
-      List<Machine> sentries = world.machines.subList(size, 2 * size);
+      List<Machine> sentries = world.machines.subList(size, world.machines.size());
       for (Machine machine : world.machines) {
         machine.bootNodes.clear();
-        (machine.index < size ? List.of(sentries.get(machine.index)) : sentries)
+        (machine.index < size ? List.of(sentries.get(machine.index % sentries.size())) : sentries)
             .forEach(peer -> machine.bootNodes.add(peer.address));
       }
       return world.machines.subList(0, size);
@@ -318,6 +323,17 @@ class OutageStoriesTest {
           .filter(each -> !members.contains(each))
           .forEach(sentry -> sentry.wrongByMillis = -world.slots(15));
       world.machines.forEach(world::start);
+    }
+
+    void restartAll() {
+      stop(members);
+      members.forEach(world::start);
+    }
+
+    void stopAThird() {
+      stop(members.subList(0, tolerated));
+      pass(8);
+      members.subList(0, tolerated).forEach(world::start);
     }
 
     void bringBackTheFirstToFail() {
@@ -461,6 +477,18 @@ class OutageStoriesTest {
   @KnownBug(value = "wrong-clock-sentry-drops-heartbeats", failsWith = "Violation: not on [")
   void orBehind() {
     assertThat(assertDoesNotThrow(() -> tell("restart behind slow sentries", 1)))
+        .allMatch(slots -> slots <= 13);
+  }
+
+  @Test
+  void finalityGoesOnThoughNoWordPassesARelayOfTheLastVersion() {
+    assertThat(tell("crash behind an old relay", 2)).allMatch(slots -> slots <= 2);
+  }
+
+  @Test
+  @KnownBug(value = "old-relays-pass-no-roll", failsWith = "Violation: not on [")
+  void keysResumeBehindSuchARelay() {
+    assertThat(assertDoesNotThrow(() -> tell("restart behind an old relay", 1)))
         .allMatch(slots -> slots <= 13);
   }
 
