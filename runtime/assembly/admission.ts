@@ -2,13 +2,14 @@ import { Account } from "./accounts";
 import { Amount } from "./amount";
 import { Bid } from "./bid";
 import { ACCOUNT_ID_SIZE } from "./bytes";
-import { CallFuel } from "./calls";
 import { Context } from "./context";
 import { Span } from "./host";
 import { Reader } from "./reader";
 import { Finding, Report, UNSIGNED_VERSION_4 } from "./reports";
+import { Sponsored } from "./sponsored";
 import { ABSENT } from "./storage";
 import { readVersion, Transaction } from "./transaction";
+import { CallFuel } from "./weights";
 import { Writer } from "./writer";
 
 /** Well under the full preset's `block_fuel`, so that whatever a pool holds fits some block. */
@@ -41,20 +42,21 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   const eraHash = transaction.eraHash(context);
   if (eraHash == ABSENT) return refuse("era");
   if (!transaction.isSigned(context.genesisHash, eraHash)) return refuse("signature");
+  const sponsored = fuel.isSponsored ? Sponsored.of(transaction) : null;
+  if (sponsored && !sponsored.isSignedFor(transaction.sender, context)) return refuse("signature");
 
   const account = new Account(transaction.sender);
   if (!account.exists) return refuse("account");
   if (transaction.nonce < account.nonce) return refuse("stale");
   if (transaction.nonce > account.nonce && purpose == Purpose.Block) return refuse("future");
 
-  const bid = new Bid(transaction, transaction.paidLength(length), fuel.weight, context);
+  const bid = new Bid(transaction, transaction.paidLength(length), fuel, context);
   const fee = Amount.of(bid.price() + transaction.tip);
   if (fee.exceeds(account.spendable())) return refuse("fee");
 
   const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
   if (purpose == Purpose.Pool) {
-    const priority = bid.priority(fuel.transfers > 0);
-    answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(priority);
+    answer.accountId(account.id).u64(transaction.nonce).u64(account.nonce).u64(bid.priority());
     if (transaction.isMortal) answer.u64(transaction.lastBlock(context));
     return answer.written();
   }
@@ -62,6 +64,7 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   account.nonce += 1;
   account.free.subtract(fee);
   account.save();
+  if (sponsored) sponsored.useNonce(transaction, context);
   answer.u64(fuel.limit).compact(NOTE_SIZE).accountId(account.id).u64(fee.low).u64(transaction.tip);
   return answer.u8(u32(bid.isCurrent())).u32(length).written();
 }
