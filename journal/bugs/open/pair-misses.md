@@ -69,6 +69,11 @@ A lying partner can use each slot that agrees only once, so it can add a few suc
 
 Three such runs were [one bug](../fixed/new-pair-alone-makes-no-blocks.md), which is mended. One more came in 1,350 runs: 561022/21, at `2cfddb82`. A pair was seated just as its slow node became absent. The set needed its key, and the sound node had to resume, which took four slots. That is [`seated-before-admitted`](seated-before-admitted.md).
 
+## A run that was blamed wrongly
+
+644000/195, at `7cca5b06`, broke "what a node refuses is not signed". All eight nodes had accepted block 3 at 22 s, and the bug struck at 28 s. Keys that passed put its finality off until 40.6 s, just after the check had noted the height.
+Nothing refused was signed. The check now demands that no block made after the bug becomes final.
+
 ## Two more runs, at `c66272a4`
 
 - **33012/201, a late alarm on the full preset.** The bug struck while one of the set's two keys was resuming. Both nodes agree on a pass, so they first differed 4.8 s later, with slots of 3 s. Until then there was nothing to report. `LateStoriesTest` has the bug strike as a key resumes, and is expected to fail. That was late in 12 of 12 runs, and in none with no restart.

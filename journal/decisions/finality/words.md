@@ -36,7 +36,25 @@ So a block counts as slow only if more than f members had also voted for it firs
 
 An author that says "able" and does nothing costs one width. It could do that before by voting and doing nothing, so there is no penalty, which nodes would only disagree about.
 
+## What it gains alone
+
+These are **simulated**, with the real engine: `bin/lab sim scale --preset fast`, with and without `--without WORDS`. Each figure is a p99 in ms, of one run.
+
+| | Without words | With |
+|---|---|---|
+| 70 validators, of which 21 lose power in slot 42. Submit to finality, on seeds 1 to 3 | 1,332, 1,441, 1,706 | 1,017, 1,419, 978 |
+| 60 validators at 4,000 a second, a fifth of them three times slower. Submit to a block | 1,354 | 651 |
+| 200 at 2,000 a second, a tenth slower. Submit to finality | 1,076 | 1,095 |
+| 200, of which 60 lose power in slot 9 | 1,360 | 1,359 |
+
+- In the third row the slow nodes import in about 130 ms, which is under the limit of 160, so they stay able.
+- The last row surprised us. **A key is a speaker only once it has been an author,** and after nine slots three quarters had not. With 600 keys, 95% are speakers after 300 slots: two minutes on the fast preset, and half an hour on the full one. A node that restarts learns them anew. A key that says "not able" counts at once.
+- A crash within U/3 of a slot still costs that slot.
+
+On 600 real validators, 180 were restarted under load. None of the recorded blocks of the next 24 s was theirs. We did not part that from the wait for admission.
+
 ## Split prevotes
 
 A split round waited a slot from waking, or 4T with slots of 6 s. The model had half a slot. But a quorum's prevotes take about that long to cross three regions, so it would mean precommitting the first ghost, and losing the newest block for want of a few milliseconds.
 The wait now starts when the round first has a ghost, and lasts U/10. It adapts to the network, and applies to both presets. Timers are no part of the argument for safety.
+It was not measured alone, but for [the late block](../../bugs/fixed/late-block-splits-prevotes.md), whose test now passes.

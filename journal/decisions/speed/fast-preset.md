@@ -74,6 +74,25 @@ We kept only each run's figures, and so could trace neither. That was a mistake.
 
 [Late rivals](late-rivals.md) and [the backlog](backlog-on-short-slots.md) have entries of their own.
 
+### Then 400 ms, with no backup
+
+Once [authors could step aside](../finality/words.md), a backup inside the slot was seldom needed. A model of 600 nodes favoured 300 ms: a p99 of 0.94 s, against 1.21 for 500.
+We ran `till.toml`, cut to 110 s, once for each length, at `fef5f946` on a quiet machine of 32 cores. The load was 2,000 a second.
+
+| Slot; backup; most in a block | Median; p99, s | Voting, median | p99 while 30% crash and return | Blocks that lost |
+|---|---|---|---|---|
+| 300 ms; none; 2,000 | 0.95; 1.44 | 0.49 | 1.73 | 11 |
+| **400 ms; none; 2,600** | **0.73; 1.01** | 0.30 | **1.15** | 0 |
+| 500 ms; 300 ms; 4,000 | 0.81; 1.14 | 0.32 | 2.46 | 3 |
+
+The model was wrong for these nodes. A round takes over 300 ms, so with slots that short each block waits for the last one's round. A shorter slot needs a quicker round first.
+All three runs then went on to 4,000 a second, which that day's Ordo could not carry. They were stopped 8 s later with a backlog, and the checker reported 471 to 779 violations. We take those for payments that were still waiting, but did not keep the records.
+
+The preset has 2,400 in a block. With room for twice the load, sizes on 600 validators had swung between 99 and 4,000: a full block cost Ordo two slots, and the next was full again.
+The price is that a burst of 8,000 a second queues.
+
+The shorter slot showed one fault. A deaf node of a pair waited T/4 for its peers before each request to its partner, and 16 of 36 slots were lost. It now stops waiting once its peers have failed it (G5).
+
 ### Kestrel alone at 5,000 a second
 
 | Tried | Result |
