@@ -1,5 +1,6 @@
 package lab.scenario;
 
+import kestrel.cli.genesis.Preset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
@@ -19,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.protocol.OperatorError;
-import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.scale.ScaleWriter;
@@ -168,8 +168,9 @@ public final class Plan {
     if (chain.build().equals(Build.CURRENT)) {
       return genesis(genesisMillis).write(file);
     }
+    Preset preset = chain.params().timings() == null ? Preset.FULL : Preset.FAST;
     if (keysDealt.containsKey(Group.Role.CANDIDATE)
-        || !chain.params().equals(ChainParams.preset(0, scenario.slotMillis()))) {
+        || !chain.params().equals(preset.params(0, (long) scenario.slotMillis()))) {
       throw new OperatorError(
           "with chain.commit, a scenario can have no candidates, and only the preset's limits");
     }
@@ -183,6 +184,7 @@ public final class Plan {
             file.toString(),
             "--seed=" + seed,
             "--genesis-millis=" + genesisMillis,
+            "--preset=" + preset,
             "--slot-millis=" + scenario.slotMillis(),
             "--validators=" + seats(),
             "--seats=" + (seats() + chain.spareSeats()),
