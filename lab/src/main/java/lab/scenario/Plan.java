@@ -1,6 +1,5 @@
 package lab.scenario;
 
-import kestrel.cli.genesis.Preset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 
@@ -18,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.cli.genesis.Preset;
 import kestrel.crypto.Hash;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
@@ -170,7 +170,7 @@ public final class Plan {
     }
     Preset preset = chain.params().timings() == null ? Preset.FULL : Preset.FAST;
     if (keysDealt.containsKey(Group.Role.CANDIDATE)
-        || !chain.params().equals(preset.params(0, (long) scenario.slotMillis()))) {
+        || !chain.params().equals(preset.params(0, chain.params().slotMillis()))) {
       throw new OperatorError(
           "with chain.commit, a scenario can have no candidates, and only the preset's limits");
     }

@@ -1,6 +1,5 @@
 package lab.sim;
 
-import kestrel.protocol.wire.Roll;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -43,6 +42,7 @@ import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Words;
 import kestrel.signer.HighSlotFile;

@@ -70,7 +70,12 @@ class OutageStoriesTest {
     private final List<Machine> members;
     private final int tolerated;
 
-    Story(long number, int changeEvery, boolean hasStandby, boolean hasSentries, boolean hasOldRelay) {
+    Story(
+        long number,
+        int changeEvery,
+        boolean hasStandby,
+        boolean hasSentries,
+        boolean hasOldRelay) {
       Dice dice = new Dice(1, number);
       int size = hasOldRelay ? 10 : dice.oneOf(4, 7);
       int relays = hasSentries ? size : hasOldRelay ? 1 : 0;
