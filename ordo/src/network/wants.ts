@@ -1,5 +1,6 @@
 /** Telling each peer what to send unasked (N13). */
 
+import { performance } from "node:perf_hooks";
 import { EMPTY, toHex } from "../core/codec/scale.js";
 import { STALL_UNITS } from "../core/consensus/clock.js";
 import type { Node } from "../node/node.js";
@@ -15,20 +16,28 @@ const KEPT_SOURCES = 3;
 const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
 const BLOCKS_WANTED = 2;
-const OLD_HEAD_UNITS = 2;
+/** A head is old once it is a U and two slots behind. */
+const OLD_HEAD_SLOTS = 2;
+const BUSY_FRACTION = 0.9;
 
 const NOTHING = { entries: false, offers: false, leastPriority: null, members: EMPTY };
 
 const isSource = (peer: Peer) => !peer.closedBy && peer.status.round > 0;
+
+const clocks = () => ({
+  millis: performance.now(),
+  attentiveMillis: attentiveMillis(),
+  idleMillis: performance.eventLoopUtilization().idle,
+});
 
 export class Wants {
   /** The first few send entries, and the votes of all members: a split would cost more packets. */
   private sources: Peer[] = [];
   /** While the node sheds load, what would not get into the next few is not wanted. */
   private outbidding = 0n;
-  /** For over half of the last U, the process was too late to read. */
+  /** In the last U, the thread hardly rested, or for over half of it was too late to read. */
   private isShortOfCpu = false;
-  private unitBegan = { millis: performance.now(), attentiveMillis: attentiveMillis() };
+  private unitBegan = clocks();
 
   constructor(
     private readonly node: Node,
@@ -54,16 +63,18 @@ export class Wants {
 
   private noteAttention(): void {
     const began = this.unitBegan;
-    const now = { millis: performance.now(), attentiveMillis: attentiveMillis() };
+    const now = clocks();
+    const millis = now.millis - began.millis;
     this.isShortOfCpu =
-      2 * (now.attentiveMillis - began.attentiveMillis) < now.millis - began.millis;
+      2 * (now.attentiveMillis - began.attentiveMillis) < millis ||
+      now.idleMillis - began.idleMillis < (1 - BUSY_FRACTION) * millis;
     this.unitBegan = now;
   }
 
   /** What would show it to be behind may lie unread, under all that it has asked for. */
   private get isSwamped(): boolean {
     const { slot, slots, tree } = this.node.consensus;
-    return this.isShortOfCpu && tree.head.header.slot < slot - slots.inSlots(OLD_HEAD_UNITS);
+    return this.isShortOfCpu && tree.head.header.slot < slot - Math.max(slots.perUnit, OLD_HEAD_SLOTS);
   }
 
   /** Sends a Wants, unless the last one still holds. */
