@@ -70,6 +70,8 @@ export class Link {
   private readonly bulk: Buffer[][] = [];
   private bulkBytes = 0;
   private isAwaitingTurn = false;
+  /** Since when some whole frame has been waiting to be read. */
+  private behindSinceMillis?: number;
   private heardMillis = attentiveMillis();
 
   /** `receive` may throw a DecodeError, which closes the link (N4). */
@@ -110,6 +112,11 @@ export class Link {
   /** N3. A peer whose bytes wait for their turn is not the one that is slow. */
   get silentMillis(): number {
     return this.isAwaitingTurn ? 0 : attentiveMillis() - this.heardMillis;
+  }
+
+  /** For how long the node has not got to the end of what it has sent. */
+  get behindMillis(): number {
+    return performance.now() - (this.behindSinceMillis ?? Infinity);
   }
 
   close(reason: string): void {
@@ -166,11 +173,14 @@ export class Link {
 
   private awaitTurn(): void {
     this.isAwaitingTurn = true;
+    this.behindSinceMillis ??= performance.now();
     this.share.run(() => {
       this.gather();
       this.isAwaitingTurn = false;
       this.read();
-      if (!this.isAwaitingTurn) this.socket.resume();
+      if (this.isAwaitingTurn) return;
+      this.behindSinceMillis = undefined;
+      this.socket.resume();
     }, this.origin);
     if (this.isAwaitingTurn) this.socket.pause();
   }

@@ -89,7 +89,9 @@ export class TransactionGossip {
   }
 
   takeOffer(peer: Peer, { ids }: Message<"haveTransactions">): void {
-    const { pool } = this.node;
+    const { consensus, pool } = this.node;
+    // What it fetched would lie before the votes and the bodies that it is already late for (N13).
+    if (peer.isVetted && peer.behindMillis > consensus.slots.T / 2) return;
     /** For each inquiry that these ids are in: the one that follows it, if this peer is asked. */
     const successors = new Map<Inquiry | undefined, Inquiry | undefined>();
     const wanted = ids.filter((id) => {
