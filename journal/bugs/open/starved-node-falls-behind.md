@@ -21,7 +21,7 @@ We judge by signatures, and not by the head's age, or a node with a fast clock w
 | After | 14 s |
 | After, in two runs that also [slowed clients](load-jump-never-recovers.md) | 23 and 29 s |
 
-The starved Ordo still fell behind in all three of those runs.
+The starved Ordo still fell behind in all three of those runs. It still does where importing alone is slower than the chain ([for those who work on Ordo](../../decisions/ordo/ordo-votes.md#a-slow-host)).
 
 **Cost.** Such a node votes only in turns. A key that restarts some blocks behind begins its waits of 2T only once it has imported them. That was not timed: `start-to-voting.toml` would show it.
 

@@ -89,6 +89,30 @@ The emulated peers are all near, so the bench cannot show what asking near peers
 Making the entries of 1,200 transactions as text, and encoding that, took 2.1 ms at each hop. As bytes it takes 0.8 (CPU time, on a crowded machine).
 Passing on the entries that came would take none, but Ordo does not look at their checks once the root is right, so a stranger could have it spread wrong ones.
 
+## On 600 machines
+
+The first run was of `9325c9d4`, and the second of `84cd552d`, with all of the above, other changes, slots of 400 ms in place of 500, and other hosts. So they are no comparison of these changes.
+
+| An Ordo validator's cores: all; the node's thread | First | Second |
+|---|---|---|
+| 1,000 a second | 1.23; 0.55 | 1.30; 0.41 |
+| 2,000 a second | 1.60; 0.59 | 1.74; 0.46 |
+
+## A slow host
+
+**It is not mended.** With `--slowdown 3`, on three crowded cores that it shared with the lab, the node missed most votes at 1,000 to 2,000 a second. It fell up to 15 s behind.
+
+- **It first falls behind in reading.** A trace showed answers taking 0.3 to 2 s from every peer, with up to 256 kB unread from each source. So a body was asked for three to five times, and came after 2 s.
+- **It then rests,** and catches up only if importing alone is quicker than the chain. Every signature is then unseen. In a profile of that catching up, the three threads that check them had 36% of the process, executing 30%, and the node's thread 16%.
+- **The laggards of the first large run were of that kind.** One host had lost 38% of its cores to other tenants, and had 8% idle. Its two Ordos took 0.2 to 1.5 s for each block, one after another.
+
+| Tried | Result |
+|---|---|
+| Wanting no payments once the thread is 90% busy and the head a U old (`5ae7b4fc`) | No difference, in one run of each |
+| Passing over a peer's offers while its bytes have waited T/2 (`df1f43ec`) | Every vote was still missed, in two runs. Those cores could hardly import, so this says little |
+
+A cure needs less work for each payment, or a way to leap to a recent state (N11), which Ordo lacks. One equation for a batch of payers' signatures would take about 38 µs each by our count, against 55 to 60. It was not built.
+
 ## What stands in the way
 
 The aim for the node's thread is 0.27 cores at 4,000 a second, and the floor by the first table about 0.13. It takes 0.47.
