@@ -30,7 +30,7 @@ And each wallet's node gave those 1,024 anew, so many nodes made a long queue.
 | Leave out of its count those that overtook a backlog that was full | `2b9ec395`. **Wrong:** 8% were still refused (shared). What had come while the backlog was short counted against it, once the flood had refilled that |
 | Count those that had a full backlog ahead, beside its pace | **Chosen** |
 
-The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were at an Ordo that had the first rules. The p99 was 10.5 s.
+The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were at an Ordo that had the first rules. The p99 was 10.5 s. The chosen rule has a unit test of that case, and that flood has not been run on it.
 
 ## Room comes back evenly
 
