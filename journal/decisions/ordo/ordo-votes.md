@@ -77,7 +77,7 @@ The same commits made the rules fire only for votes that can decide something, r
 | Gathering its reads for 2 ms (`WIRE_GAP`, in `78fa0f2c`) | No gain beyond the noise, and a longer hop |
 
 **It is a trade.** The node's thread has 0.11 to 0.13 cores less to do. The process has up to 0.12 more, and a block's hop is about 1.5 ms longer. On a quiet host no wait got shorter.
-We took it because on a host that is half as fast the node's thread is what fills, and because handshakes and records from strangers no longer touch that thread at all.
+We took it because we expect the node's thread to fill first on a host that is half as fast, which no run has shown, and because handshakes and records from strangers no longer touch that thread at all.
 
 ## Offers
 
@@ -101,14 +101,16 @@ The first run was of `9325c9d4`, and the second of `84cd552d`, with all of the a
 ## A slow host
 
 **It is not mended.** With `--slowdown 3`, on three crowded cores that it shared with the lab, the node missed most votes at 1,000 to 2,000 a second. It fell up to 15 s behind.
+With three cores of its own, but cold, and on a host that was short of CPU, it missed all 38 and was 4 to 8 s behind, with the wire's thread or without (one run of each, at 1,000 and 2,000).
+The emulation is harsher than its factor, and we do not know why: a block of 400 that took 46 ms at full speed took about 420.
 
 - **It first falls behind in reading.** A trace showed answers taking 0.3 to 2 s from every peer, with up to 256 kB unread from each source. So a body was asked for three to five times, and came after 2 s.
-- **It then rests,** and catches up only if importing alone is quicker than the chain. Every signature is then unseen. In a profile of that catching up, the three threads that check them had 36% of the process, executing 30%, and the node's thread 16%.
+- **It then rests,** and catches up only if importing alone is quicker than the chain. Every signature is then unseen. In a profile of that catching up, executing had 30% of the process, the two threads that check signatures 24%, the node's thread 16%, and LevelDB's compaction 12%. Over a quarter of that last is its CRC, which the build computes in software.
 - **The laggards of the first large run were of that kind.** One host had lost 38% of its cores to other tenants, and had 8% idle. Its two Ordos took 0.2 to 1.5 s for each block, one after another.
 
 | Tried | Result |
 |---|---|
-| Wanting no payments once the thread is 90% busy and the head a U old (`5ae7b4fc`) | No difference, in one run of each |
+| Wanting no payments once the thread is 90% busy and the head a U old (`5ae7b4fc`) | Every vote was still missed, in three runs |
 | Passing over a peer's offers while its bytes have waited T/2 (`df1f43ec`) | Every vote was still missed, in two runs. Those cores could hardly import, so this says little |
 
 A cure needs less work for each payment, or a way to leap to a recent state (N11), which Ordo lacks. One equation for a batch of payers' signatures would take about 38 µs each by our count, against 55 to 60. It was not built.
