@@ -85,3 +85,5 @@ The burst of 8,000 changed nothing. The crash came on top of that, so its p99 of
 
 It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
 So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and the first run 293.
+
+**The second question.** Both clients now import in less time, authors say whether they keep up, and requests go to near peers. Does that lift the ceiling on these hosts, and what is the limit then?
