@@ -18,6 +18,7 @@ We allow 15 ms for work on that path: three syncs, 401 signatures twice, and exe
 | The least that a payment could wait | Median | p99 |
 |---|---|---|
 | With slots of 500 ms | 0.56 s | 0.89 s |
+| With slots of 400 ms | 0.51 s | 0.80 s |
 | With slots of 300 ms | 0.46 s | 0.70 s |
 | With no slots at all | 0.30 s | 0.42 s |
 
@@ -81,9 +82,69 @@ The burst of 8,000 changed nothing. The crash came on top of that, so its p99 of
 - The tail is slow hosts. A quorum does not need them, unless one is the author, so let those who keep up author first.
 - Within a region, where a round trip is 3 ms, a block needs 61 ms at 1,000 a second and 100 ms at 2,000. That is hops through busy nodes. Votes and messages cost either client over half a core at any load.
 
+## With Ready, near peers and a quicker Ordo: `14313fd6`, seed 7503, slots of 400 ms
+
+**The second question.** Both clients now import in less time, authors say whether they keep up, and requests go to near peers. Does that lift the ceiling on these hosts, and what is the limit then?
+
+**The hosts were not the same kind,** so the two tables do not isolate the changes. The first run's had AVX-512. These were a generation older and had none, but only 21 were slow, where 98 had been.
+
+| Offered a second | 1,000 | 2,000 | 4,000 | Limit |
+|---|---|---|---|---|
+| Finalized a second | 1,001 | 2,019 | 2,663 | |
+| Refused at least once | 0% | 0% | 67% | |
+| **An accepted payment's wait, s** | 0.78; 1.09 | 0.97; 3.33 | 2.05; 10.62 | 0.51; 0.80 |
+| Of that, until its block is begun | 0.35; 0.61 | 0.42; 0.98 | 1.29; 9.85 | 0.24; 0.49 |
+| Building | 0.03; 0.11 | 0.06; 0.21 | 0.09; 0.24 | 0.005 |
+| Reaching the wallet's node | 0.09; 0.18 | 0.12; 1.59 | 0.14; 0.28 | 0.04; 0.10 |
+| Importing there | 0.01; 0.04 | 0.02; 0.41 | 0.03; 0.11 | 0.005 |
+| Waiting there for votes | 0.29; 0.39 | 0.35; 0.56 | 0.48; 0.69 | 0.21 |
+| Slots with a finalized block | 50 of 50 | 81 of 82 | 59 of 70 | |
+| Built by a Kestrel, ms | 8; 19 | 11; 57 | 60; 180 | 5 |
+| Built by an Ordo | 41; 138 | 87; 295 | 180; 386 | 5 |
+| **Received** by half | 121; 298 | 184; 423 | 279; 543 | 45; 75 |
+| By 90% | 171; 333 | 235; 450 | 333; 583 | 105 |
+| By the last | 252; 510 | 994; 3,311 | 1,145; 2,795 | 105 |
+| **Imported** by half | 149; 317 | 239; 465 | 388; 601 | 50; 80 |
+| By two thirds | 175; 335 | 266; 482 | 453; 635 | 110 |
+| By 90% | 203; 356 | 316; 532 | 587; 799 | 110 |
+| By the last | 465; 942 | 3,566; 5,304 | 3,168; 6,103 | 110 |
+| **Prevote heard** from half | 281; 436 | 388; 621 | 592; 776 | |
+| From 90% | 387; 539 | 518; 794 | 886; 1,173 | |
+| From the last | 1,138; 4,811 | 38,005; 47,507 | 41,835; 59,805 | |
+| **Precommit heard** from half | 408; 571 | 531; 812 | 781; 980 | |
+| From 90% | 491; 669 | 630; 929 | 943; 1,216 | |
+| From the last | 1,520; 5,857 | 42,717; 57,625 | 50,132; 60,027 | |
+| **Finalized** by half | 421; 603 | 545; 829 | 811; 1,010 | 255; 285 |
+| By 90% | 443; 632 | 595; 876 | 892; 1,117 | 315 |
+| By the last | 719; 1,265 | 4,047; 6,992 | 3,704; 7,662 | 315 |
+
+**The history checker passed,** which no run of this size had done.
+
+**What the machines did,** at 2,000 a second. Until 90% had finalized, at 595 ms, a median validator waited about 60 ms for the author, 125 for the block to reach it, and 305 for votes. It was done at 545.
+It executed for 24 ms if it was a Kestrel, and 70 if an Ordo. The tail from half to 90% fell from 355 ms to 50.
+
+| At 2,000 a second | Kestrel | Ordo |
+|---|---|---|
+| Cores running | 1.17 | 1.74 |
+| Threads ready, but waiting for a core | 1.39 | 1.19 |
+| The busiest threads, in cores | `consensus` 0.25, `verify` 0.25, `admit` 0.22, `network` 0.17 | The main one 0.46, the others 1.28 |
+| Sending, as a share of 100 Mbit/s | 14%, in 2,460 packets a second | 11%, in 2,260 |
+
+The median host gave 51% of its cores to programs and 19% to the kernel. It waited on its disk for 0.8%, lost 1% to other tenants, and idled for 26%. At 4,000 offered it idled for 20%, so three validators on eight cores is itself near a limit.
+
+**Why the last were last.** Of the last tenth to import, 96% were Ordos and 35% were on slow hosts. For 72% the import itself was slow.
+The slowest 1% of payments had another cause. One host, with two of the 24 wallets' nodes, lost 41% of its cores for a while, and those nodes got blocks seconds late. Without them the p99 at 2,000 was 1.54 s, and not 3.33.
+
+**The ceiling is now Ordo's authoring.** At 4,000 offered, its blocks were sealed 180 ms into the slot with 1,184 payments, against Kestrel's 60 ms and 1,863. A sixth of the slots were lost.
+Its blocks are also stale. At 2,000 a second it left out 56% of other regions' payments that were 300 to 350 ms old at the seal, and Kestrel 12%.
+
+**Past the limit.** The network now recovers: 8 to 18 s after the load fell to 2,000, 6% were refused and the p99 was 2.1 s. But in the overload some accepted payments starve, with a p99 of 11 s where the median is 2.
+
+**The crash.** While 30% were down the p99 was 1.24 s, better than before, since their hosts had more room. Their return is the hard part. For the 25 s after it the p99 was about 9 s, while 180 cold processes caught up on the same hosts as the live ones.
+
+A guess that failed: on the benchmark machine a woken thread seemed to be put on its waker's core, which would explain threads that wait while cores idle. On 11 of these hosts, at rest, that happened in none of 2,200 wakings.
+
 ## The rehearsal, and what went wrong
 
 It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
-So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and the first run 293.
-
-**The second question.** Both clients now import in less time, authors say whether they keep up, and requests go to near peers. Does that lift the ceiling on these hosts, and what is the limit then?
+So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and each large run about 295.
