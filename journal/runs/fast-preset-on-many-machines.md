@@ -1,0 +1,32 @@
+# The fast preset on 800 nodes, at `49f8d6f2`
+
+The p99 must be 1.8 s at 1,000 transactions a second. The aim is 1 s at 4,000, which was not tried, since 2,000 fails.
+
+| `many/fast.toml` | Offered a second | For | p50 | p99 | Violations |
+|---|---|---|---|---|---|
+| **The preset** | 1,000 | 90 s | 1.48 s | **3.38 s**, a miss | 22 in the run |
+| | 1,250 | 22 s | 2.38 s | 5.47 s | |
+| | 1,500 | 22 s | 3.25 s | 7.40 s | |
+| | 2,000 | 22 s | 11.2 s | 18.0 s | |
+| Slots of 700 ms, with a backup after 500 | 1,000 | 90 s | 1.51 s | 5.27 s | 13 |
+| The preset, with Kestrel alone | 1,000 | 60 s | 1.01 s | 3.04 s | 23 in the run |
+| | 2,000 | 25 s | 1.19 s | 5.68 s | |
+
+![Seconds from submit to finalized on the preset. The rate rises from 1,000 at 180 s](eight-hundred-fast.svg)
+
+Each violation is a node that finalized nothing for 40 s, or a validator that was never heard to vote. Both clients had them. Two things limit these runs:
+
+- **Ordo's one thread.** A validator already takes 0.9 cores at 500 a second, mostly for votes. At 1,000 a tenth of its imports end over 1.5 s after the slot starts, so it votes late and builds on old heads.
+- **Slow hosts.** With Kestrel alone, 52 of the 60 wallets' nodes had a p99 within 1.8 s. The other eight were on hosts that lost 1.6 to 4.6 of their cores to other tenants. That run's p99 reached 22 s while the load rose and the code was being compiled.
+
+Slots were 500 ms. The runs used seed 1, on the 180 hosts of [the whole network](../decisions/speed/whole-network.md), with 4 to 6 nodes on each. The first 90 s are left out, or 70 s with the longer slots. All three failed the history checker.
+
+| At 1,000 a second | Median; p99 |
+|---|---|
+| Waiting for a block | 0.63; 1.81 s |
+| Building it | 0.06; 0.30 s |
+| Spreading | 0.12; 0.50 s |
+| Importing, at the wallet's node | 0.02; 0.27 s |
+| Voting | 0.61; 1.64 s |
+
+A mean Kestrel validator took 0.85 cores and 800 MB, and sent 1,620 kB/s. An Ordo took 1.11 cores and 410 MB, and sent 960 kB/s.
