@@ -21,7 +21,16 @@ Larger groups make every stage cheaper, so the stages that nobody changed show h
 | Journal and copies | 11 | 4 | 3 |
 | The engine | 11 | 5 | 1.6 |
 | Collector and compiler | 18 | 13 | 0 |
-| All | 221 | 105 | 18 |
+| All, with what is in no row | 221 | 105 | 18 |
+
+Allocation, from a later pair of such runs at 9325c9d4 and 280d1b16, in kB for a payment of 160 bytes:
+
+| Signature | `validate`, `identify` | Trials | Pool and records | RPC | Builder | Trie and store | Journal | Engine | All |
+|---|---|---|---|---|---|---|---|---|---|
+| 1.6 | 6.3 | 10.1 | 4.1 | 11.5 | 4.1 | 8.2 | 4.0 | 1.5 | 52 |
+| 1.3 | 4.9 | 7.3 | 3.4 | 8.4 | 3.6 | 7.2 | 3.2 | 1.3 | 41 |
+
+That pair carried only 7,700 and 10,800 a second, with slots of 400 ms, on a machine that was by then far more crowded.
 
 ## The changes, and what each gained
 
@@ -65,6 +74,26 @@ None of these was built.
 
 **The pool is not shorter.** `txpool` had 4,163 lines. It now has about 2,700, and knows nothing of clients, but `accepted` has 2,300. `TransactionPool` went from 662 lines to 470, and the cycle between it and the records is gone.
 
+Peers' transactions are also gathered until they could be offered, and the threads for copies and for the pool's news wake less often. Neither was measured alone.
+
+## Checks
+
+- `floods/signing-again.toml` passed with seed 7. Ordinary payments had a p99 of 7.1 s, and applications' puts 39 s. The other floods were not run.
+- Sixteen staged cases of keepers, lost disks and rivals held on real nodes, five of them with Ordo as the node.
+- In an overload of 600 validators, the 68,442 payments that were accepted at once had a p99 of 4.0 s, and the slowest took 6.6. Transfers had 3.4 and other calls 4.2, so no pool starved any kind. The long waits of that run were of wallets that had been refused.
+
 ## What stands in the way
+
+**The rate.** Sixteen cores now carry [about 39,000 a second](../../../docs/results/rate.md), and the builder is the limit after all. It also waits for the pool's lock while a block is enacted and finalized, which we put at 75 ms of a slot.
+
+**A node's CPU at 4,000 a second** misses both musts. One run of `lab/scenarios/fast/cost.toml`, at e5b0bea8 with slots of 500 ms, shared four crowded cores with the lab and had a profiler on:
+
+| µs a payment | By the kernel | By the profile | Of that, the JIT | The pool and records | Must |
+|---|---|---|---|---|---|
+| A validator, which also kept the copies of over half | 163 | 150 | 9 | 9 | 105 |
+| The wallet node, before RPC took payments in groups | 223 | 208 | 13 | 15 | 170 |
+
+The profile is flat. Of the validator's, the consensus thread takes 20, trials 18, signatures 14, sockets 12, `validate` 9, importing 8 and checking votes 7. A pool that cost nothing would leave it at 141.
+We tried to repeat this in turn with older builds, once the machine was more crowded. **No build then reached 4,000 on those cores from a cold start.** 7cca5b06 finalized 1,240 a second and 280d1b16 810, with threads waiting for a core over four times as long as they ran. We ended three more runs early, one of 9325c9d4, as their backlogs grew. Why the newer build did worse in that one pair was not traced.
 
 The program is still called four times for a payment that waits for no second head, and once more by the index. Two would need `admit` to answer the pool too, which changes X7 and the program, or [a lazy pool](lazy-pool.md).
