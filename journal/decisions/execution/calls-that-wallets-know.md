@@ -17,6 +17,8 @@ A block of 500 transfers between two accounts.
 
 The reads are the same four. The new key is `TotalIssuance`, which no transaction reads, so recorded calls hold as before. I expected that inlining the prefixes alone would pay for the new checks. It did not: the second row has it already.
 
+No difference in time shows. Two conformance targets in turn built 30 blocks of 1,000 new transfers, after 15 to warm up. The median was 71.0 ms before and after, and the ranges 51 to 121 and 48 to 120. That is one run on four cores of a crowded machine, signatures included, so it could hide a few percent.
+
 ## A batch's events
 
 A dispatch returns at most 4,096 bytes, and 256 payments to new accounts have 31 kB of events.
