@@ -164,6 +164,26 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void aNodeThatCannotKeepUpWithAClientRefusesItThoughTheBacklogIsShort() {
+    for (int nonce = 0; nonce < 10; nonce++) {
+      assertThat(takenOfFifty(nonce, 6000)).isEqualTo(50);
+    }
+    assertThat(takenOfFifty(10, 6001)).isEqualTo(WaitLimit.WHILE_BEHIND - 500);
+    assertThat(takenOfFifty(11, 251)).as("it is held now").isZero();
+    assertThat(takenOfFifty(11, 250)).isEqualTo(50);
+  }
+
+  private long takenOfFifty(int nonce, long behindMillis) {
+    var all =
+        IntStream.range(0, 50)
+            .mapToObj(i -> new ClientTransaction(sentBy(i, nonce, 0), null))
+            .toList();
+    return accepted.acceptAll(all, FLOOD, behindMillis).stream()
+        .filter(SubmitResult::isTaken)
+        .count();
+  }
+
+  @Test
   void delaysThatAnOverloadCausesDoNotLengthenTheQueue() {
     for (int slot = 0; slot < 12; slot++) {
       Block block = fill(0);
