@@ -37,6 +37,9 @@ public final class WaitLimit {
   /** The surplus that all addresses together may have waiting. */
   private static final int FOR_LIGHT_USERS = 8_192;
 
+  /** An address that sends faster than the node can even refuse still has so many waiting. */
+  static final int WHILE_BEHIND = 512;
+
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
 
@@ -192,8 +195,12 @@ public final class WaitLimit {
     return ready.total() + inBlocks;
   }
 
-  /** How many more this address may submit, whatever they are. It may be below 0. */
-  long room(String address) {
+  /**
+   * How many more this address may submit, whatever they are. It may be below 0.
+   *
+   * @param behindMillis a node that is slower than the network has its queue in the client's socket
+   */
+  long room(String address, long behindMillis) {
     if (!refuses) {
       return Long.MAX_VALUE;
     }
@@ -202,7 +209,9 @@ public final class WaitLimit {
     long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
     long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
     long byOwn = Math.max(few - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
-    return Math.max(mostBacklog(isHeld) - backlog(), byOwn);
+    long room = Math.max(mostBacklog(isHeld) - backlog(), byOwn);
+    boolean isBehind = behindMillis > (isHeld ? params.gossipMillis() / 4 : units(1));
+    return isBehind ? Math.min(room, WHILE_BEHIND - own.all) : room;
   }
 
   boolean outbids(long tip) {
@@ -223,9 +232,10 @@ public final class WaitLimit {
   }
 
   private long spanMillis(boolean isHeld) {
-    return isHeld
-        ? shortSpanMillis() - withheldMillis()
-        : Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+    if (!isHeld) {
+      return Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+    }
+    return shortSpanMillis() - withheldMillis();
   }
 
   private boolean isHeld(String address) {
