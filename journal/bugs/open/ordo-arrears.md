@@ -149,4 +149,11 @@ Most of those justifications answered requests that the node had repeated before
 **Why it is left.** By the last row, executing alone would take 85% of a sixteenth of a core. The node must also read its peers, write its database, and keep the copies that they entrust to it, which took about a tenth of the thread.
 So by arithmetic only faster execution can cure it. The attempt was removed, since it would change when every lagging node learns of finality, and mend nothing. Given its core back, the node caught up within 8 s, in the one run that lasted long enough to show it.
 
-Blocks now run on [a thread of their own](../../decisions/ordo/ordo-threads.md), so the test of their share of the node's thread has gone. These runs have not been repeated since.
+Blocks now run on [a thread of their own](../../decisions/ordo/ordo-threads.md), so the test of their share of the node's thread has gone. **The bug has no test now.** This shows it, in under two minutes:
+
+```sh
+bin/lab bench member --client ordo --rate 300 --slot-millis 500 --slowdown 10 --cores 1 --seconds 30 --lead-seconds 25
+```
+
+In one run on a crowded machine, once the measured part began, the node imported nothing for 14 s, and then for 27 s, though it rested for most of that. It missed every vote, and did not keep all its peers. It caught up within 10 s of the load's end.
+Its imports took under 2 s each, so executing is not what holds it up. The cause was not traced. Look first at the wire's thread, which now competes with the others for the core, and at the start of the votes' thread.
