@@ -215,3 +215,16 @@ test("a node that cannot even refuse fast enough spends a quarter of its time on
   const share = (beyondShortRun * takingMillis) / ((5000 - passed.length) * refusingMillis);
   assert.equal(share.toFixed(2), "0.33");
 });
+
+const todo = "known bug refusals-fill-ordo: no more than";
+test("a node that cannot even refuse fast enough still takes many", { todo }, (context) => {
+  const { fresh, send, wait } = start(context);
+  // As measured on a starved node.
+  const [takingMillis, refusingMillis] = [1, 0.15];
+  const passed = fresh(5000).filter((text) => {
+    const hasPassed = send(text, "flood", 2000);
+    wait(hasPassed ? takingMillis : refusingMillis);
+    return hasPassed;
+  });
+  assert.ok(passed.length >= 1000, `no more than ${passed.length} passed`);
+});

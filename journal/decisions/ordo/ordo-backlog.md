@@ -49,7 +49,7 @@ On five cores of a shared machine with a load near 90, on the fast preset, with 
 | Network | Offered a second | Finalized a second | p99 of the accepted | p99 of a refusal | p99 from 5 s after |
 |---|---|---|---|---|---|
 | Two Ordos with 300 keys each, and an Ordo for wallets | 800, then 4,000 for 22 s | 1,278 | 1.13 s | 0.20 s | 0.81 s, and none refused |
-| An Ordo and a Kestrel with 300 keys each, and an Ordo for wallets | 800, then 5,000 for 22 s | **31:** [an open bug](../../bugs/fixed/refusals-fill-ordo.md) | Unbounded | 4.4 s | 1.03 s, and 1.2% refused |
+| An Ordo and a Kestrel with 300 keys each, and an Ordo for wallets | 800, then 5,000 for 22 s | **31:** [an open bug](../../bugs/open/refusals-fill-ordo.md) | Unbounded | 4.4 s | 1.03 s, and 1.2% refused |
 | An Ordo and a Kestrel with three keys each, doors open, and the load sent to Kestrel | 1,000, then 12,000 for 10 s | 3,602, with about 60,000 waiting | 19 s | None | Drained 23 s after |
 
 The first network at `7cca5b06` took 450 of 1,000 a second, with waits of 23 s, and had not recovered when its run ended. That run offered 6,000 for 30 s.

@@ -76,7 +76,7 @@ A profile of the executing thread is flat: the program itself 6%, hashing 11%, s
 
 [The rehearsal](ordo-rehearsal.md) has what came of 0, 1, 3, 4 and 6, and the second validating thread.
 
-0. [Refusals can fill the thread of an Ordo that serves wallets](../../bugs/fixed/refusals-fill-ordo.md).
+0. [Refusals can fill the thread of an Ordo that serves wallets](../../bugs/open/refusals-fill-ordo.md).
 1. **Measure on a quiet machine,** each step alone, on the mesh and the feed. The musts of 130 ms, and of 0.5 cores on the mesh, are not met in any run here.
 2. **The node's thread on the mesh,** 0.77. One table for sightings, arrivals, pool and offers; no queue for a peer that wants no offers; four sources of offers in place of eight; fewer and fuller messages of votes.
 3. **Execution's glue.** Keys as hex strings, a buffer for each argument and hash, and the encoding of `end`'s summary. Then prefetch: the validating thread has read the pages that the block will need.

@@ -1,4 +1,4 @@
-# An Ordo that could not refuse as fast as it was asked accepted almost nothing
+# An Ordo that cannot refuse as fast as it is asked accepts little
 
 One address offered 5,000 payments a second to an Ordo that served wallets, on a crowded machine. For 20 s each block held 16 payments, 31 a second, and a refusal's p99 was 4.4 s.
 Nothing was lost, and it carried 790 a second again 5 s after the flood.
@@ -9,7 +9,7 @@ Nothing was lost, and it carried 790 a second again 5 s after the flood.
 2. A refusal grew dearer with the queue. Requests waited in a `Set`, and V8 finds its first member by passing over all the deleted ones. That was a tenth of the clients' time.
 3. Each refusal made an `Error` with its trace, and searched sixteen blocks for the payment.
 
-**Fix.** Late requests get a quarter of the time, whatever taking and refusing cost. Lateness counts only while about 256 requests wait. The queues are arrays, and a refusal is a plain object.
+**Eased, and not mended.** Late requests get a quarter of the time, whatever taking and refusing cost. Lateness counts only while about 256 requests wait. The queues are arrays, and a refusal is a plain object.
 
 | Not chosen | Why |
 |---|---|
@@ -32,4 +32,5 @@ No accepted payment was lost in any. So such a node no longer stops taking payme
 
 **A wrong answer beside it.** A payment that was final over sixteen blocks ago could be refused as busy, which a wallet reads as "not accepted". The door now lets pass any whose nonce is used. That needs no memory, so it has no age.
 
-The tests are in `ordo/test/door.test.ts`.
+The test is the last of `ordo/test/door.test.ts`. At the measured costs about 250 of its 5,000 pass, where it asks for 1,000.
+It was once counted as passing, with costs that had been chosen to clear that number. That form stays only as the test of the share of time.
