@@ -30,7 +30,11 @@ And each wallet's node gave those 1,024 anew, so many nodes made a long queue.
 | Leave out of its count those that overtook a backlog that was full | `2b9ec395`. **Wrong:** 8% were still refused (shared). What had come while the backlog was short counted against it, once the flood had refilled that |
 | Count those that had a full backlog ahead, beside its pace | **Chosen** |
 
-The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were at an Ordo that had the first rules. The p99 was 10.5 s. The chosen rule has a unit test of that case, and that flood has not been run on it.
+The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were at an Ordo that had the first rules. The p99 was 10.5 s.
+
+**The chosen rule has not cured that flood.** In one more run (shared), half were refused, with a p99 of 46 s. That run was unwell besides: six blocks were backups', and the Ordo for wallets took nothing until 66 s, so one Kestrel had them all.
+Its refusals began about 8 s after the wallets did. Their address also sends two puts a second, which rank with the flood, so we take it that 16 were then surplus, before the address had a pace. Once held, it stayed so.
+Next to try: while an address is not held, let its surplus grow with what it has waiting that is not surplus.
 
 ## Room comes back evenly
 
