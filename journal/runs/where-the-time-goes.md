@@ -148,3 +148,5 @@ A guess that failed: on the benchmark machine a woken thread seemed to be put on
 
 It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
 So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and each large run about 295.
+
+**The third question.** An Ordo author now makes most of its state before its slot. Does the ceiling rise, and do wallets that wait for receipts fare as those that watch?

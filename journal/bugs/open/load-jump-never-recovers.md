@@ -56,3 +56,8 @@ Whoever can keep a node busy during a stall could then shut every wallet out, wh
 The next thing to try is to refuse so only those addresses that hold much already. That changes R5.1 for wallets behind a shared proxy.
 
 **Test.** The case `load-jump-never-recovers` in `checks/bugs/` is expected to fail. It leaves two validators with 600 keys one core. It is a matter of time, so it failed in six of ten runs beside other work, and passed the rest. With its payments left out, it passed its one run.
+
+## With the new pool and door
+
+`lab/scenarios/fast/cost.toml` was run from a cold start on four saturated cores, at 4,000 a second, once for each build. `280d1b16` carried 810 a second, and `7cca5b06` 1,240.
+In the first run 201,802 payments were never finalized, and only 397 of those had been refused. The rest seem to have had no answer, and `accepted-is-kept` held on its sample. It is not traced.
