@@ -324,6 +324,7 @@ public final class Host implements AutoCloseable {
    */
   private void finishRecord() throws IOException, InterruptedException {
     record.writeNow(Recorder.line("end").put("host", site.host()));
+    awaitTheSameFinality();
     nodes.forEach(node -> node.watcher().stop());
     long graceMillis = site.isTimed() ? site.unitMillis() + 1_000 : POLL_MILLIS;
     Thread.sleep(graceMillis);
@@ -336,6 +337,17 @@ public final class Host implements AutoCloseable {
     Activities.onAll(nodes, this::askWhatIsKept);
     Thread.sleep(site.isTimed() ? FETCH_MILLIS : 0);
     chain.awaitFetches(FETCH_MILLIS);
+  }
+
+  /**
+   * The last payment's notice may have come from a node with a planted bug, which the checker does
+   * not believe. So the others get a moment to tell of that block too.
+   */
+  private void awaitTheSameFinality() throws InterruptedException {
+    long last = progress().finalized();
+    awaitUntil(
+        System.currentTimeMillis() + site.unitMillis() / 4,
+        () -> progress().leastFinalized() >= last);
   }
 
   /** A next nonce shows whether an unfinished transaction is still kept, or is lost (spec R1.1). */
