@@ -9,4 +9,4 @@ These are in `lab/scenarios/excess/`, but for the last, and are expected to fail
 | `open` | 0.8 C while the pool is full | Down to 210 a second, by the node's notices | The wallet's node answered over 10 s late. It is not traced |
 | `twice`, `fourfold`, `mixed` | 3,060 finalized a second, or 1,980 | At most 2,400, or 1,950 | The staging [carried less](../../decisions/node/steady-under-overload.md#what-stands-in-the-way) than the bounds assume |
 | `within` | 0.1% refused | 15% for 10 s after its step | The same |
-| `floods/many-addresses` | A p99 of 30 s for ordinary payments | 46 s, with half refused at first, in one unwell run | [Probably their address's own puts](../../decisions/node/steady-under-overload.md#one-count-in-place-of-two-exceptions) |
+| `floods/many-addresses` | A p99 of 13 s for outbidders | 16.8 s, in two shortened runs on a shared machine | Not traced |

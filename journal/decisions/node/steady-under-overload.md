@@ -32,9 +32,10 @@ And each wallet's node gave those 1,024 anew, so many nodes made a long queue.
 
 The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were at an Ordo that had the first rules. The p99 was 10.5 s.
 
-**The chosen rule has not cured that flood.** In one more run (shared), half were refused, with a p99 of 46 s. That run was unwell besides: six blocks were backups', and the Ordo for wallets took nothing until 66 s, so one Kestrel had them all.
+**That alone did not cure the flood.** In one more run (shared), half were refused, with a p99 of 46 s. That run was unwell besides: six blocks were backups', and the Ordo for wallets took nothing until 66 s, so one Kestrel had them all.
 Its refusals began about 8 s after the wallets did. Their address also sends two puts a second, which rank with the flood, so we take it that 16 were then surplus, before the address had a pace. Once held, it stayed so.
-Next to try: while an address is not held, let its surplus grow with what it has waiting that is not surplus.
+So an address that is not held may now have more surplus, by a quarter of its other waiting ones, up to 64. In one run with all those wallets at one Kestrel, none was refused, and their p99 was 7.3 s (shared).
+The outbidders, who also used the Ordo, had a p99 of 16.8 s in both runs, against 6.4 in the first. That is not traced.
 
 ## Room comes back evenly
 

@@ -40,6 +40,8 @@ public final class WaitLimit {
   /** An address that sends faster than the node can even refuse still has so many waiting. */
   static final int WHILE_BEHIND = 512;
 
+  static final int MOST_EARNED_SURPLUS = 64;
+
   private static final int PACE_UNITS = 4;
   private static final int MEMORY_UNITS = 8;
 
@@ -208,7 +210,11 @@ public final class WaitLimit {
     Waiting own = waiting.getOrDefault(address, NOTHING);
     long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
     long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
-    long byOwn = Math.max(few - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
+    // A wallet's odd call that ranks with a flood must not shut out its payments that outrank it.
+    long mostSurplus =
+        few + Math.min(isHeld ? 0 : (own.all - own.surplus) / 4, MOST_EARNED_SURPLUS);
+    long byOwn =
+        Math.max(mostSurplus - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
     long room = Math.max(mostBacklog(isHeld) - backlog(), byOwn);
     boolean isBehind = behindMillis > (isHeld ? params.gossipMillis() / 4 : units(1));
     return isBehind ? Math.min(room, WHILE_BEHIND - own.all) : room;

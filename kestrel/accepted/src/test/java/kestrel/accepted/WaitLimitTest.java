@@ -19,7 +19,7 @@ class WaitLimitTest extends RecordsFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
   private static final int FEW = AcceptedRoom.SHORT_RUN;
-  private static final int TAKEN = WaitLimit.BURST + FEW;
+  private static final int TAKEN = WaitLimit.BURST + FEW + WaitLimit.MOST_EARNED_SURPLUS;
   private static final int FLOODERS = 120;
 
   /** It sends no part of the flood. */
@@ -114,12 +114,12 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  void overtakingBuysNoRoomForWhatDoesNot() {
+  void overtakingBuysALittleRoomForWhatDoesNot() {
     floodUntilRefused();
     chain.date++;
     assertThat(IntStream.range(0, 99)).allMatch(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken());
     chain.date--;
-    assertThat(sendUntilRefused(TILL)).isEqualTo(AcceptedRoom.SHORT_RUN);
+    assertThat(sendUntilRefused(TILL)).isEqualTo(FEW + 99 / 4);
   }
 
   @Test
@@ -160,7 +160,7 @@ class WaitLimitTest extends RecordsFixture {
 
     wallMillis += 12_000;
     floodUntilRefused();
-    assertThat(accepted.backlog()).isEqualTo(WaitLimit.BURST);
+    assertThat(accepted.backlog()).isEqualTo(TAKEN - FEW);
   }
 
   @Test
