@@ -138,15 +138,83 @@ The slowest 1% of payments had another cause. One host, with two of the 24 walle
 **The ceiling is now Ordo's authoring.** At 4,000 offered, its blocks were sealed 180 ms into the slot with 1,184 payments, against Kestrel's 60 ms and 1,863. A sixth of the slots were lost.
 Its blocks are also stale. At 2,000 a second it left out 56% of other regions' payments that were 300 to 350 ms old at the seal, and Kestrel 12%.
 
-**Past the limit.** The network now recovers: 8 to 18 s after the load fell to 2,000, 6% were refused and the p99 was 2.1 s. But in the overload some accepted payments starve, with a p99 of 11 s where the median is 2.
+**Past the limit.** The network now recovers: 8 to 18 s after the load fell to 2,000, 6% were refused and the p99 was 2.1 s. In the overload accepted payments had a p99 of 11 s and a median of 2. We first took that for starvation, wrongly: see the next run.
 
 **The crash.** While 30% were down the p99 was 1.24 s, better than before, since their hosts had more room. Their return is the hard part. For the 25 s after it the p99 was about 9 s, while 180 cold processes caught up on the same hosts as the live ones.
 
 A guess that failed: on the benchmark machine a woken thread seemed to be put on its waker's core, which would explain threads that wait while cores idle. On 11 of these hosts, at rest, that happened in none of 2,200 wakings.
 
+## With Ordo's head start: `b4b70d368`, seed 7504, slots of 400 ms
+
+**The third question.** An Ordo author now makes most of its state before its slot. Does the ceiling rise, and do wallets that wait for receipts fare as those that watch?
+
+**The hosts were a third kind,** the newest, with AVX-512. Some 73 were slow. A Kestrel validator took 0.85 cores here and 1.17 in the run before, so much of the gain is the hosts'. We have not run two builds on one set of hosts.
+The stream `everyday`, of 1,000 a second, waited for receipts (`--set 'streams.everyday.wallet="till"'`).
+
+| Offered a second | 1,000 | 2,000 | 4,000 | Limit |
+|---|---|---|---|---|
+| Finalized a second | 986 | 1,984 | 3,695 | |
+| Refused at least once | 0% | 0% | 12% | |
+| **An accepted payment's wait, s** | 0.77; 1.09 | 0.84; 1.29 | 2.07; 14.23 | 0.51; 0.80 |
+| Of that, until its block is begun | 0.34; 0.62 | 0.37; 0.68 | 1.03; 13.27 | 0.24; 0.49 |
+| Building | 0.02; 0.08 | 0.03; 0.11 | 0.13; 0.29 | 0.005 |
+| Reaching the wallet's node | 0.09; 0.19 | 0.10; 0.22 | 0.16; 0.44 | 0.04; 0.10 |
+| Importing there | 0.01; 0.09 | 0.01; 0.15 | 0.04; 0.29 | 0.005 |
+| Waiting there for votes | 0.29; 0.39 | 0.31; 0.45 | 0.71; 1.35 | 0.21 |
+| Slots with a finalized block | 50 of 50 | 82 of 82 | 49 of 70 | |
+| Built by a Kestrel, ms | 8; 139 | 8; 167 | 79; 334 | 5 |
+| Built by an Ordo | 28; 67 | 45; 195 | 235; 389 | 5 |
+| **Received** by half | 113; 265 | 141; 315 | 365; 563 | 45; 75 |
+| By 90% | 162; 324 | 185; 350 | 499; 679 | 105 |
+| By the last | 314; 1,347 | 1,126; 2,681 | 1,726; 3,226 | 105 |
+| **Imported** by half | 135; 289 | 179; 334 | 512; 715 | 50; 80 |
+| By two thirds | 162; 327 | 204; 352 | 617; 803 | 110 |
+| By 90% | 190; 356 | 245; 379 | 1,033; 1,399 | 110 |
+| By the last | 479; 1,491 | 2,840; 4,339 | 11,445; 13,132 | 110 |
+| **Prevote heard** from half | 253; 413 | 314; 460 | 819; 1,148 | |
+| From 90% | 371; 544 | 448; 583 | 1,566; 2,171 | |
+| From the last | 1,257; 16,232 | 74,690; 152,838 | 114,038; 127,638 | |
+| **Precommit heard** from half | 387; 564 | 449; 589 | 1,083; 1,565 | |
+| From 90% | 471; 635 | 534; 681 | 1,662; 3,268 | |
+| From the last | 2,154; 16,535 | 77,807; 155,638 | 114,038; 127,638 | |
+| **Finalized** by half | 407; 585 | 465; 613 | 1,135; 1,622 | 255; 285 |
+| By 90% | 442; 633 | 504; 660 | 1,389; 1,843 | 315 |
+| By the last | 871; 1,677 | 3,360; 5,373 | 14,248; 16,836 | 315 |
+
+The history checker passed. At 2,000 a second the p99 was 1.295 s, which is 1.6 times the limit. Tills had 1.296, and wallets that watch 1.294. Wallets' nodes on steady hosts had 1.13 s, and those on slow ones 1.36.
+
+**What the machines did,** at 2,000 a second. Until 90% had finalized, at 504 ms, a median validator waited about 35 ms for the author, 105 for the block to reach it, and 285 for votes. It was done at 465.
+It executed for 18 ms if it was a Kestrel, and 45 if an Ordo. So machines now mostly wait, and for the network: the links need 255 of those 465 ms.
+
+| At 2,000 a second | Kestrel | Ordo |
+|---|---|---|
+| Cores running | 0.85 | 1.40 |
+| Threads ready, but waiting for a core | 0.88 | 0.83 |
+| The busiest threads, in cores | `consensus` 0.23, `network` 0.16, `verify` 0.13, `admit` 0.12 | The main one 0.41, the others 0.99 |
+| Sending, as a share of 100 Mbit/s | 14%, in 2,450 packets a second | 11%, in 2,310 |
+
+The median host gave 39% of its cores to programs and 17% to the kernel. It waited on its disk for 1%, lost 6% to other tenants, and idled for 36%.
+
+**Why the last were last.** Of the last tenth to import, 90% were Ordos and 74% were on slow hosts. For 59% the import was slow, and 41% got the block late. At least one key was not heard to vote for over a minute.
+The slowest 1% of payments were slow in every stage, and mostly in waiting for a block: 0.69 s, against 0.37.
+
+**Past the limit.** Of 4,000 offered, 3,695 were finalized a second. Three slots in ten were lost, so most blocks were near the cap of 2,400, and an Ordo on a steady host needed 187 ms to import one and 258 to seal its own. That loses the next slot in turn.
+In the burst the rate fell to 2,959. From 8 s after the load fell to 2,000 nothing was refused, and the p99 was 1.19 s.
+The accepted payments' p99 in an overload counts from the first try, so it includes wallets that were refused and tried again. In the run before, those accepted at once had a p99 of 4.0 s and a longest wait of 6.6, so none starved in a pool.
+
+**The crash** had a p99 of 2.51 s: about 1.55 while the 30% were down, and 2.5 to 2.6 in the 25 s after their return.
+
+## What stands in the way
+
+| Gap, in the last run | Measured | Limit | What might close it |
+|---|---|---|---|
+| Ordo's import and building, in series, at 4,000 offered | 445 ms, beside 160 of spreading, in a slot of 400 | About 20 | Less work for each payment. A lost slot doubles the next block, so the loss feeds itself |
+| A payment's way to an author in another region | About 225 ms to a Kestrel's seal, and 265 to an Ordo's | 40 to 100 | [Fewer hops](../decisions/speed/way-to-the-author.md) |
+| From the seal until half hold the block | 105 ms | 40 to 70 | Fewer hops |
+| From two thirds importing to finality | 260 ms | 145 | Fewer hops, and checking only a quorum |
+| Three validators on a host | 19% idle at 4,000 offered, in bursts that coincide | | One to a host, which the largest cluster cannot give at eight cores each |
+
 ## The rehearsal, and what went wrong
 
 It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
-So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and each large run about 295.
-
-**The third question.** An Ordo author now makes most of its state before its slot. Does the ceiling rise, and do wallets that wait for receipts fare as those that watch?
+So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and each large run about 290.

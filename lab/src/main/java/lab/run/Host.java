@@ -224,7 +224,9 @@ public final class Host implements AutoCloseable {
     }
     record.write(Recorder.line("load_end"));
     drain(periods);
-    finishRecord();
+    boolean isDrained = load.waiting() == 0;
+    load.close();
+    finishRecord(isDrained);
   }
 
   @Override
@@ -314,7 +316,6 @@ public final class Host implements AutoCloseable {
     } else {
       awaitUntil(System.currentTimeMillis() + periods.drain(), () -> load.waiting() == 0);
     }
-    load.close();
   }
 
   /**
@@ -322,9 +323,12 @@ public final class Host implements AutoCloseable {
    * longer, and all keep their nodes running for that, so that every block that anyone named is
    * recorded.
    */
-  private void finishRecord() throws IOException, InterruptedException {
+  private void finishRecord(boolean isDrained) throws IOException, InterruptedException {
     record.writeNow(Recorder.line("end").put("host", site.host()));
-    awaitTheSameFinality();
+    // A payment that has missed its deadline must not gain time by this.
+    if (isDrained) {
+      awaitTheSameFinality();
+    }
     nodes.forEach(node -> node.watcher().stop());
     long graceMillis = site.isTimed() ? site.unitMillis() + 1_000 : POLL_MILLIS;
     Thread.sleep(graceMillis);

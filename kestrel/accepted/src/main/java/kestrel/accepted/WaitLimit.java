@@ -34,7 +34,7 @@ public final class WaitLimit {
    */
   static final int BURST = 6_144;
 
-  /** The surplus that all addresses together may have waiting. */
+  /** The surplus that all addresses together may have waiting, besides what each has earned. */
   private static final int FOR_LIGHT_USERS = 8_192;
 
   /** An address that sends faster than the node can even refuse still has so many waiting. */
