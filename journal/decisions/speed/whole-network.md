@@ -65,3 +65,10 @@ An Ordo validator that is short of CPU keeps its 35 to 55 peers while it falls b
 With Kestrel alone, nine validators were never heard either, and we have not traced why. A node that is far behind should spend its time on importing alone. That, and a profile of Ordo among 600 voters, come before another large run.
 
 The rehearsals took 74 core-hours and the large runs 834, of which 86 went on starting the hosts and sending them the build.
+
+## Again, with Ready and a threaded Ordo
+
+*2027-01-10*
+
+**The question.** The last run missed 7.5 s, 9 s and 12 s, for a backup's late turn and for Ordo's slow imports. Both have been worked on since, and one machine cannot hold 3,600 nodes. Are the three met now, and if not, which phase is late?
+Ordo now has several threads and more memory, so we first rehearse on 18 hosts, to see that 25 nodes still fit on one.
