@@ -4,7 +4,7 @@ import { rmSync, writeFileSync } from "node:fs";
 import { constants } from "node:os";
 import { resolve } from "node:path";
 import { type Choice, choose, findTargets } from "./catalogue.js";
-import { coresOfThisProcess, Pool } from "./pool.js";
+import { coresOfThisProcess } from "./pool.js";
 import { CAN_ISOLATE, killEverything } from "./processes.js";
 import { Run } from "./run.js";
 import { Suites } from "./suites.js";
@@ -32,10 +32,10 @@ const names = process.argv.slice(2);
 const chosen = chooseOrExit(names);
 if (names.length === 0) rmSync(LOGS, { recursive: true, force: true });
 
-const pool = new Pool(coresOfThisProcess());
-console.log(`Testing on ${pool.size} cores. The logs are in ${LOGS}.`);
+const cores = coresOfThisProcess();
+console.log(`Testing on ${cores.length} cores. The logs are in ${LOGS}.`);
 if (!CAN_ISOLATE) console.log("This machine allows no network namespaces, so the tests share one.");
-const run = new Run(pool, LOGS, (result) => console.log(progressOf(result)));
+const run = new Run(cores, LOGS, (result) => console.log(progressOf(result)));
 await new Suites(run, ROOT, chosen).runAll();
 
 const failed = run.results.filter(({ fault }) => fault);

@@ -67,6 +67,9 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/\/SimulatorTest.java#everyPromise/, { cores: 4, seconds: 70 }],
   [/\/DiffTest/, { seconds: 130 }],
   [/\/scenario\/ShortFormsTest/, { cores: 4, seconds: 100, isSplit: true }],
+
+  [/^static checks|^runtime\/|^kestrel\/engine\/|^lab\/.*\/sim\//, { isPatient: true }],
+  [/^checks\/history\/(doctored|model)\./, { isPatient: true }],
 ];
 
 export function needsOf(name: string): Needs {

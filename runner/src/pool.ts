@@ -21,6 +21,8 @@ export interface Need {
   cores: number;
   /** A guess at how long the work takes. It decides only the order. */
   seconds: number;
+  /** Nothing in it reads the real clock, so it can live on the time that other work leaves idle. */
+  isPatient?: boolean;
 }
 
 /**
@@ -28,7 +30,7 @@ export interface Need {
  * while it waits for cores, or small work would keep it waiting until the end.
  */
 export class Pool {
-  readonly size: number;
+  private readonly size: number;
   private readonly free: number[];
   private readonly waiting: (Need & { grant(cores: number[]): void })[] = [];
 

@@ -11,6 +11,9 @@ const ISOLATE = [
   ...["sh", "-c", 'ip link set lo up && exec "$@"', "sh"],
 ];
 
+/** Linux may weigh whole sessions against each other, and then the policy alone gives no way. */
+const GIVE_WAY = ["sh", "-c", 'echo 19 >/proc/self/autogroup; exec chrt --idle 0 "$@"', "sh"];
+
 export const CAN_ISOLATE = spawnSync(ISOLATE[0], [...ISOLATE.slice(1), "true"]).status === 0;
 
 export interface Launch {
@@ -19,6 +22,8 @@ export interface Launch {
   cores: number[];
   /** It gets a network of its own, if the machine allows. */
   isIsolated: boolean;
+  /** It runs only while nothing else wants its cores. */
+  givesWay: boolean;
   environment?: Record<string, string>;
   log: string;
   limitMillis: number;
@@ -32,7 +37,8 @@ export async function execute(launch: Launch): Promise<string | undefined> {
   const mark = `TESSERA_JOB_${randomUUID().replaceAll("-", "")}`;
   const isolate = launch.isIsolated && CAN_ISOLATE ? ISOLATE : [];
   const log = openSync(launch.log, "w");
-  const child = spawn("taskset", ["-c", launch.cores.join(), ...isolate, ...launch.command], {
+  const command = [...(launch.givesWay ? GIVE_WAY : []), ...isolate, ...launch.command];
+  const child = spawn("taskset", ["-c", launch.cores.join(), ...command], {
     cwd: launch.folder,
     env: { ...process.env, ...launch.environment, [mark]: "1" },
     stdio: ["ignore", log, log],

@@ -1,6 +1,6 @@
 import { mkdirSync, rmSync } from "node:fs";
 import { dirname } from "node:path";
-import type { Need, Pool } from "./pool.js";
+import { type Need, Pool } from "./pool.js";
 import { execute } from "./processes.js";
 import { readReport, type Test, testOf } from "./report.js";
 
@@ -29,18 +29,23 @@ export interface Result {
   fault?: string;
 }
 
-/** Runs jobs on one pool of cores, and keeps their results. */
+/** Runs jobs on cores, and keeps their results. A core has one patient job and one other at most. */
 export class Run {
   readonly results: Result[] = [];
   private readonly started = performance.now();
   private readonly stems = new Set<string>();
+  private readonly pool: Pool;
+  private readonly idleTime: Pool;
 
   constructor(
-    private readonly pool: Pool,
+    cores: number[],
     private readonly logs: string,
     private readonly onResult: (result: Result) => void,
     private readonly limitMillis = LIMIT_MILLIS,
-  ) {}
+  ) {
+    this.pool = new Pool(cores);
+    this.idleTime = new Pool(cores);
+  }
 
   /** A build or a static check, which may need to download. Says whether it succeeded. */
   async step(job: Job): Promise<boolean> {
@@ -85,7 +90,7 @@ export class Run {
   private start(job: Job, isOfTests: boolean): Promise<{ result: Result; rows: string[][] }> {
     const stem = this.newStem(job);
     const [log, report] = [`${stem}.log`, `${stem}.tsv`];
-    return this.pool.lend(job, async (cores) => {
+    return (job.isPatient ? this.idleTime : this.pool).lend(job, async (cores) => {
       mkdirSync(dirname(stem), { recursive: true });
       rmSync(report, { force: true });
       const startMillis = this.millis();
@@ -94,6 +99,7 @@ export class Run {
         folder: job.folder,
         cores,
         isIsolated: isOfTests,
+        givesWay: job.isPatient === true,
         environment: isOfTests ? { TESSERA_NO_BUILD: "1" } : {},
         log,
         limitMillis: (this.limitMillis * job.cores) / cores.length,

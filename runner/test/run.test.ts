@@ -3,7 +3,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { cpSync, existsSync, readFileSync, readlinkSync } from "node:fs";
 import { test, type TestContext } from "node:test";
-import { coresOfThisProcess, Pool } from "../src/pool.js";
+import { coresOfThisProcess } from "../src/pool.js";
 import { CAN_ISOLATE } from "../src/processes.js";
 import { type Job, Run } from "../src/run.js";
 import { nodeCommand } from "../src/suites.js";
@@ -17,7 +17,7 @@ const CORE = coresOfThisProcess().at(-1)!;
 const PASSES = String.raw`printf 'passed\t1\t\tone\n' >"$0"`;
 
 async function runIn(folder: string, command: Job["command"], limitMillis?: number) {
-  const run = new Run(new Pool([CORE]), `${folder}/logs`, () => {}, limitMillis);
+  const run = new Run([CORE], `${folder}/logs`, () => {}, limitMillis);
   await run.test({ suite: "suite", name: "job", folder, cores: 1, seconds: 1, command });
   return { ...run.results[0], folder, summary: summaryOf(run.results) };
 }
@@ -98,6 +98,20 @@ test("a job that passes leaves nothing running", async (t) => {
   const { fault, folder } = await runShell(t, `${LITTER}; ${PASSES}; echo end >>"$0"`);
   assert.equal(fault, undefined);
   await eventually(() => isLitterGone(folder));
+});
+
+test("a patient job runs beside another on its core, at the lowest priority", async (t) => {
+  const folder = folderWith(t, {});
+  const run = new Run([CORE], `${folder}/logs`, () => {}, 10_000);
+  const start = (name: string, other: string, isPatient: boolean) => {
+    const script = `chrt -p $$ >${name}; until [ -s ${other} ]; do sleep 0.1; done`;
+    const command = () => ["bash", "-c", script];
+    return run.step({ suite: "suite", name, folder, cores: 1, seconds: 1, isPatient, command });
+  };
+  const passed = await Promise.all([start("timed", "other", false), start("other", "timed", true)]);
+  assert.deepEqual(passed, [true, true]);
+  assert.match(readFileSync(`${folder}/timed`, "utf8"), /SCHED_OTHER/);
+  assert.match(readFileSync(`${folder}/other`, "utf8"), /SCHED_IDLE/);
 });
 
 test("a job is pinned, and has a network of its own if the machine allows", async (t) => {
