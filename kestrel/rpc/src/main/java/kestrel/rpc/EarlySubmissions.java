@@ -70,6 +70,6 @@ final class EarlySubmissions {
   private boolean stillHolds(Transaction transaction) {
     pool.reach(view.standing().finalized());
     return pool.hasRunOrCouldRun(transaction)
-        || view.store().findTransaction(transaction.hash()).place() != null;
+        || view.store().findRecentTransaction(transaction.hash()).place() != null;
   }
 }

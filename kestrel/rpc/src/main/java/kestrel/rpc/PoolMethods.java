@@ -255,7 +255,7 @@ record PoolMethods(
       case SubmitResult.Added _, SubmitResult.Known _ -> {}
       case SubmitResult.Refused(String reason) -> {
         // R2: the pool remembers only the last blocks, and none from before a restart.
-        TransactionSearch search = view.store().findTransaction(attempt.transaction.hash());
+        TransactionSearch search = view.store().findRecentTransaction(attempt.transaction.hash());
         if (!reportIfFinalized(search, finalized, attempt.watcher)) {
           // A block that the search has yet to reach may hold it.
           if (search.last() < finalized.number() || isBehind(attempt, reason, finalized)) {

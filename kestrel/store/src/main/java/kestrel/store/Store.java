@@ -247,9 +247,14 @@ public final class Store implements AutoCloseable {
     upkeep.spareFrom(number);
   }
 
-  /** Looks in the recent finalized blocks. */
+  /** Looks in the finalized blocks that are kept. Finding nothing costs more with more history. */
   public TransactionSearch findTransaction(Hash hash) {
     return upkeep.find(hash);
+  }
+
+  /** Looks in as many as it can at a cost that does not grow, for what every refusal asks. */
+  public TransactionSearch findRecentTransaction(Hash hash) {
+    return upkeep.findLately(hash);
   }
 
   /** The function gives each transaction's key for {@link #findNonce}, or null if it has none. */

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is kept of the finalized chain (F11, N11). Every hundredth block changes the set. */
 class OldBlocksTest {
@@ -121,15 +122,38 @@ class OldBlocksTest {
   @Test
   void aTransactionIsFoundForAsLongAsItsBlockIsKept() {
     growTo(1100, Changes.builder().build());
-    assertThat(find(1000)).isEqualTo(new TransactionSearch(800, 1100, new Place(1000, 0)));
+    assertThat(find(1000)).isEqualTo(new TransactionSearch(768, 1100, new Place(1000, 0)));
     assertThat(find(1100).place()).isEqualTo(new Place(1100, 0));
-    assertThat(find(799).place()).isNull();
+    assertThat(find(768).place()).isEqualTo(new Place(768, 0));
+    assertThat(find(767).place()).isNull();
     assertThat(chain.store.willIndexBelow(800)).isFalse();
 
     chain.reopen();
     growTo(1400, Changes.builder().build());
-    assertThat(find(1000)).isEqualTo(new TransactionSearch(1100, 1400, null));
-    assertThat(find(1100).place()).isEqualTo(new Place(1100, 0));
+    assertThat(find(1000)).isEqualTo(new TransactionSearch(1024, 1400, null));
+    assertThat(find(1024).place()).isEqualTo(new Place(1024, 0));
+  }
+
+  /** With the first room a span ends at each step, and with the second none does. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 40})
+  void everyKeptBlockIsSearchedAcrossSpansAndRestarts(long room) {
+    chain.close();
+    chain = new TestChain(temp, 1, OPTIONS.withKeptBodies(2200).withHistoryBytes(room));
+    for (int last = 900; last <= 4500; last += 900) {
+      growTo(last, Changes.builder().build());
+      chain.reopen();
+    }
+
+    long oldest = Math.max(1, chain.store.blocks().oldest());
+    assertThat(oldest).isEqualTo(room == 0 ? 2176 : 1);
+    for (int number = 1; number <= 4500; number++) {
+      Place place = number >= oldest ? new Place(number, 0) : null;
+      assertThat(find(number)).isEqualTo(new TransactionSearch(oldest, 4500, place));
+    }
+    assertThat(chain.store.findRecentTransaction(transactionOf(2300)).place()).isNotNull();
+    assertThat(chain.store.findRecentTransaction(transactionOf(2299)))
+        .isEqualTo(new TransactionSearch(2300, 4500, null));
   }
 
   @Test
@@ -147,8 +171,11 @@ class OldBlocksTest {
   }
 
   private TransactionSearch find(int number) {
-    return chain.store.findTransaction(
-        made.get(number - 1).body().transactions().getFirst().hash());
+    return chain.store.findTransaction(transactionOf(number));
+  }
+
+  private Hash transactionOf(int number) {
+    return made.get(number - 1).body().transactions().getFirst().hash();
   }
 
   private Hash hash(int number) {

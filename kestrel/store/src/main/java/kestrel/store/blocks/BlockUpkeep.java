@@ -15,6 +15,7 @@ import kestrel.protocol.stake.StakeRules;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.api.TransactionSearch;
 import kestrel.store.blocks.TransactionIndex.Letters;
+import kestrel.store.blocks.TransactionIndex.Reach;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.store.disk.WriteBehind;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,11 @@ public final class BlockUpkeep implements AutoCloseable {
   /** Bounds one write, when an archive stops being one. */
   private static final int MAX_FORGOTTEN_AT_ONCE = 128 * JUSTIFIED_SPAN;
 
+  /** A search that finds nothing reads each span, and a span is forgotten only as a whole. */
+  private static final long MAX_SPAN_BYTES = 128L << 20;
+
+  private static final int LEAST_SPANS = 64;
+
   private final BlockStore blocks;
   private final RocksDatabase database;
   private final IndexedBlocks indexing;
@@ -54,6 +60,7 @@ public final class BlockUpkeep implements AutoCloseable {
   private volatile @Nullable TransactionFinder nonces;
   private final States states;
   private final long keptBodies;
+  private final long spanBytes;
   private final HistoryRoom room;
   private final WriteBehind thread = new WriteBehind("block-upkeep", 1, 2);
   private final AtomicBoolean scheduled = new AtomicBoolean();
@@ -71,6 +78,7 @@ public final class BlockUpkeep implements AutoCloseable {
     this.database = database;
     this.states = states;
     this.keptBodies = options.keptBodies();
+    this.spanBytes = Math.min(MAX_SPAN_BYTES, options.historyBytes() / LEAST_SPANS);
     this.room = new HistoryRoom(options.historyBytes(), freeBytes, this::tell);
     this.isArchive = options.historyBlocks() == StoreOptions.ARCHIVE;
     this.index =
@@ -88,10 +96,12 @@ public final class BlockUpkeep implements AutoCloseable {
     if (!isArchive) {
       TransactionIndex.delete(database, whole);
     }
+    Reach lasting = new Reach(keptBodies, true, spanBytes);
+    Reach ofRecent = isArchive ? new Reach(keptBodies, false, 0) : lasting;
     return new TransactionFinder(
-        new TransactionIndex(database, blocks, keptBodies, indexing, recent, keysOf),
+        new TransactionIndex(database, blocks, ofRecent, indexing, recent, keysOf),
         isArchive
-            ? new TransactionIndex(database, blocks, keptBodies, indexing, whole, keysOf)
+            ? new TransactionIndex(database, blocks, lasting, indexing, whole, keysOf)
             : null);
   }
 
@@ -116,6 +126,10 @@ public final class BlockUpkeep implements AutoCloseable {
 
   public TransactionSearch find(Hash transaction) {
     return index.find(transaction);
+  }
+
+  public TransactionSearch findLately(Hash transaction) {
+    return index.findLately(transaction);
   }
 
   public TransactionSearch findNonce(Hash key) {
@@ -163,7 +177,9 @@ public final class BlockUpkeep implements AutoCloseable {
   }
 
   private long keptFrom(long oldestState) {
-    long bytesEach = blocks.bytesPerBlock() + states.eventBytesPerBlock();
+    // The two indexes are about as large as each other.
+    long indexBytes = 2 * index.recent().bytesPerBlock();
+    long bytesEach = blocks.bytesPerBlock() + states.eventBytesPerBlock() + indexBytes;
     long held = blocks.finalized().number() - blocks.oldest();
     long kept = room.blocks(held, bytesEach, blocks.blocksIn(keptBodies));
     long wanted = Math.min(blocks.finalized().number() - kept, oldestNeeded.getAsLong());

@@ -15,12 +15,21 @@ record TransactionFinder(TransactionIndex recent, @Nullable TransactionIndex who
     return (whole != null && (whole.advance() || whole.retreat())) || hasMore;
   }
 
+  /** It reads a few spans, however much history there is. */
+  TransactionSearch findLately(Hash key) {
+    return find(key, recent.recentFrom());
+  }
+
   TransactionSearch find(Hash key) {
-    TransactionSearch lately = recent.find(key);
+    return find(key, 0);
+  }
+
+  private TransactionSearch find(Hash key, long from) {
+    TransactionSearch lately = recent.find(key, from);
     if (whole == null || lately.place() != null) {
       return lately;
     }
-    TransactionSearch ever = whole.find(key);
+    TransactionSearch ever = whole.find(key, 0);
     if (ever.place() != null) {
       return ever;
     }

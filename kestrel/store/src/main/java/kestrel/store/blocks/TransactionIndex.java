@@ -18,12 +18,12 @@ import kestrel.trie.KeyValue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the transactions of the recent finalized blocks are, by a hash of each or of its name. A
- * key begins with its block's span, so a search reads one key in each span, and an old span goes
- * without its bodies being read. An archive's whole index lets nothing go, and so is one span.
+ * Where the transactions of the finalized blocks are, by a hash of each or of its name. A key begins
+ * with its block's span, so a search reads one key in each span, and an old span goes without its
+ * bodies being read. An archive's whole index lets nothing go, and so is one span.
  */
 final class TransactionIndex {
-  private static final int SPAN_BLOCKS = 1024;
+  private static final char SPANS = 'S';
 
   /** A search waits for an index that is no further behind F than this. */
   private static final int MAX_AWAITED_BLOCKS = 16;
@@ -52,21 +52,30 @@ final class TransactionIndex {
   }
 
   /** The blocks that are indexed: none, if the first is above the last. */
-  private record Range(long first, long last) {}
+  private record Range(long first, long last, IndexSpans spans) {}
+
+  /**
+   * @param keptBodies the index begins this far below F
+   * @param lastsAsBodies whether it then keeps each block for as long as its body, and not only so
+   *     many
+   * @param spanBytes a span ends at about this size
+   */
+  record Reach(long keptBodies, boolean lastsAsBodies, long spanBytes) {}
 
   private final RocksDatabase database;
   private final BlockStore blocks;
-  private final long keptBodies;
+  private final Reach reach;
 
   private final IndexedBlocks source;
   private final Letters letters;
   private final Function<Block, List<@Nullable Hash>> hashesOf;
   private volatile Range indexed;
+  private boolean hasStoredSpans;
 
   TransactionIndex(
       RocksDatabase database,
       BlockStore blocks,
-      long keptBodies,
+      Reach reach,
       IndexedBlocks source,
       Letters letters,
       Function<Block, List<@Nullable Hash>> hashesOf) {
@@ -75,8 +84,23 @@ final class TransactionIndex {
     this.hashesOf = hashesOf;
     this.database = database;
     this.blocks = blocks;
-    this.keptBodies = keptBodies;
-    this.indexed = new Range(database.number(letters.first, 1), database.number(letters.last, 0));
+    this.reach = reach;
+    long first = database.number(letters.first, 1);
+    long last = database.number(letters.last, 0);
+    this.indexed = new Range(first, last, storedSpans(first, last));
+  }
+
+  private IndexSpans storedSpans(long first, long last) {
+    if (letters.isWhole) {
+      return IndexSpans.ONE;
+    }
+    return database.get(RECORDS, spansKey()) instanceof byte[] stored
+        ? IndexSpans.decode(stored)
+        : IndexSpans.ofBlocks(first, last);
+  }
+
+  private byte[] spansKey() {
+    return DatabaseKeys.of(SPANS, letters.place);
   }
 
   static boolean exists(RocksDatabase database, Letters letters) {
@@ -104,22 +128,45 @@ final class TransactionIndex {
 
   private boolean advanceOnce() {
     long finalized = blocks.finalized().number();
-    // A whole index begins where a recent one does, and retreats from there.
-    long kept = letters.isWhole && indexed.last > 0 ? 0 : finalized - blocks.blocksIn(keptBodies);
+    long kept = reach.lastsAsBodies && indexed.last > 0 ? 0 : recentFrom();
     long wanted = Math.max(kept, blocks.oldest());
     long number = Math.max(indexed.last + 1, wanted);
     if (number > finalized) {
       return false;
     }
     long first = Math.max(indexed.first, wanted);
-    List<KeyValue> entries = entriesOf(source.read(number));
+    IndexSpans spans = spansFor(number).from(first);
+    List<KeyValue> entries = entriesOf(source.read(number), spans);
     long last = number;
     while (last < Math.min(finalized, number + MAX_BLOCKS_AT_ONCE - 1)
         && entries.size() < ENOUGH_ENTRIES) {
-      entries.addAll(entriesOf(source.read(++last)));
+      entries.addAll(entriesOf(source.read(++last), spans));
     }
-    take(entries, new Range(first, number - 1), new Range(first, last));
+    take(entries, new Range(first, number - 1, spans), new Range(first, last, spans));
     return true;
+  }
+
+  /** The first of the blocks that every node keeps. */
+  long recentFrom() {
+    return blocks.finalized().number() - blocks.blocksIn(reach.keptBodies);
+  }
+
+  private IndexSpans spansFor(long number) {
+    IndexSpans spans = indexed.spans;
+    boolean isFull =
+        !letters.isWhole && spans.canBeginAt(number) && bytesFrom(spans.newest()) >= reach.spanBytes;
+    return isFull ? spans.beginningAt(number) : spans;
+  }
+
+  private long bytesFrom(long span) {
+    return database.bytesIn(
+        RECORDS, DatabaseKeys.of(letters.place, span), DatabaseKeys.after(letters.place));
+  }
+
+  /** About how much disk a block's entries take, on average. */
+  long bytesPerBlock() {
+    Range range = indexed;
+    return bytesFrom(range.spans.oldest()) / Math.max(1, range.last + 1 - range.first);
   }
 
   /** Takes in the block below the first, and says whether there was one. */
@@ -129,20 +176,16 @@ final class TransactionIndex {
       if (number < Math.max(1, blocks.oldest())) {
         return false;
       }
-      take(entriesOf(source.read(number)), indexed, new Range(number, indexed.last));
+      Range after = new Range(number, indexed.last, indexed.spans);
+      take(entriesOf(source.read(number), after.spans), indexed, after);
       return true;
     }
-  }
-
-  private long spanOf(long number) {
-    return letters.isWhole ? 0 : number / SPAN_BLOCKS;
   }
 
   private void take(List<KeyValue> entries, Range meanwhile, Range after) {
     // The database takes a key fastest just after its neighbour.
     entries.sort((a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
-    long oldSpan = spanOf(indexed.first);
-    long first = after.first;
+    IndexSpans before = indexed.spans;
     indexed = meanwhile;
     int from = 0;
     for (; entries.size() - from > ENTRIES_PER_WRITE; from += ENTRIES_PER_WRITE) {
@@ -151,16 +194,20 @@ final class TransactionIndex {
     }
     List<KeyValue> rest = entries.subList(from, entries.size());
     database.write(batch -> {
-      if (oldSpan < spanOf(first)) {
+      if (before.oldest() < after.spans.oldest()) {
         batch.deleteRange(
             RECORDS,
-            DatabaseKeys.of(letters.place, oldSpan),
-            DatabaseKeys.of(letters.place, spanOf(first)));
+            DatabaseKeys.of(letters.place, before.oldest()),
+            DatabaseKeys.of(letters.place, after.spans.oldest()));
+      }
+      if (!letters.isWhole && !(hasStoredSpans && before.equals(after.spans))) {
+        batch.put(RECORDS, spansKey(), after.spans.encode());
       }
       put(batch, rest);
-      batch.putNumber(letters.first, first);
+      batch.putNumber(letters.first, after.first);
       batch.putNumber(letters.last, after.last);
     });
+    hasStoredSpans = true;
     indexed = after;
   }
 
@@ -168,35 +215,40 @@ final class TransactionIndex {
     entries.forEach(entry -> batch.put(RECORDS, entry.key(), entry.value()));
   }
 
-  private List<KeyValue> entriesOf(Block block) {
+  private List<KeyValue> entriesOf(Block block, IndexSpans spans) {
     long number = block.header().number();
     List<@Nullable Hash> hashes = hashesOf.apply(block);
     List<KeyValue> entries = new ArrayList<>();
     for (int index = 0; index < hashes.size(); index++) {
       if (hashes.get(index) instanceof Hash each) {
         byte[] place = new ScaleWriter(8).u32(number).u32(index).toBytes();
-        entries.add(new KeyValue(key(spanOf(number), each), place));
+        entries.add(new KeyValue(key(spans.newest(), each), place));
       }
     }
     return entries;
   }
 
-  /** It catches up first, so that a client that has just heard of a block finds what is in it. */
-  TransactionSearch find(Hash transaction) {
+  /**
+   * Searches the blocks from this number on. It catches up first, so that a client that has just
+   * heard of a block finds what is in it.
+   */
+  TransactionSearch find(Hash transaction, long from) {
     long behind = blocks.finalized().number() - indexed.last;
     for (int i = 0; i < behind && behind <= MAX_AWAITED_BLOCKS; i++) {
       advance();
     }
     Range range = indexed;
-    for (long span = spanOf(range.last); span >= spanOf(range.first); span--) {
+    // A block goes before the index hears of it.
+    long first = Math.max(Math.max(from, range.first), blocks.oldest());
+    for (long span : range.spans.from(first).steps().reversed()) {
       Place place =
           database.read(RECORDS, key(span, transaction), in -> new Place(in.u32(), (int) in.u32()));
-      if (place != null && place.number() >= range.first && place.number() <= range.last) {
-        return new TransactionSearch(range.first, range.last, place);
+      if (place != null && place.number() >= first && place.number() <= range.last) {
+        return new TransactionSearch(first, range.last, place);
       }
     }
     // The oldest span may have gone during the search.
-    return new TransactionSearch(indexed.first, range.last, null);
+    return new TransactionSearch(Math.max(first, indexed.first), range.last, null);
   }
 
   private byte[] key(long span, Hash transaction) {

@@ -16,12 +16,19 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
 import org.rocksdb.RocksDB;
 import org.rocksdb.Status;
 
 /** RocksDB's settings, and the native objects that hold them. */
 final class RocksOptions implements AutoCloseable {
+  private static final long RECORD_CACHE_BYTES = 64L << 20;
+
+  /** Few, so that a shard holds the undivided filter of a table from an earlier format. */
+  private static final int RECORD_CACHE_SHARD_BITS = 2;
+
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   final DBOptions database;
   private final ColumnFamilyOptions records;
@@ -49,8 +56,10 @@ final class RocksOptions implements AutoCloseable {
             .setMaxLogFileSize(4 << 20)
             .setKeepLogFileNum(3);
     // Each new table of records overlaps all others, so merging more at once writes far less.
-    records = table(bufferBytes / 4).setLevel0FileNumCompactionTrigger(8);
-    bulk = table(bufferBytes).setMaxBytesForLevelBase(8 * bufferBytes);
+    records = table(bufferBytes / 4, readInParts()).setLevel0FileNumCompactionTrigger(8);
+    // Rows are cached on the heap, so a block cache would only hold them twice.
+    BlockBasedTableConfig uncached = new BlockBasedTableConfig().setNoBlockCache(true);
+    bulk = table(bufferBytes, uncached).setMaxBytesForLevelBase(8 * bufferBytes);
   }
 
   /**
@@ -86,13 +95,19 @@ final class RocksOptions implements AutoCloseable {
         new ColumnFamilyDescriptor("bulk".getBytes(US_ASCII), bulk));
   }
 
-  /** Rows are cached on the heap, so a block cache would only hold them twice. */
-  private ColumnFamilyOptions table(long bufferBytes) {
-    BlockBasedTableConfig format =
-        new BlockBasedTableConfig()
-            .setNoBlockCache(true)
-            .setIndexBlockRestartInterval(16)
-            .setFilterPolicy(own(new BloomFilter(10)));
+  /** Held whole, the filters of the transactions' indexes would take a GB for each busy day. */
+  private BlockBasedTableConfig readInParts() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(own(new LRUCache(RECORD_CACHE_BYTES, RECORD_CACHE_SHARD_BITS)))
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinTopLevelIndexAndFilter(false)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private ColumnFamilyOptions table(long bufferBytes, BlockBasedTableConfig format) {
+    format.setIndexBlockRestartInterval(16).setFilterPolicy(own(new BloomFilter(10)));
     return own(new ColumnFamilyOptions())
         .setTableFormatConfig(format)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
