@@ -15,13 +15,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} rejected a finalized block, and has stopped."
-          runbook: "docs/operating.md#when-the-node-has-diverged"
+          runbook: "docs/recovery.md#when-the-node-has-diverged"
       - alert: KestrelConflictingFinality
         expr: kestrel_conflicting_finality == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} holds proof that validators finalized two chains."
-          runbook: "docs/operating.md#when-finality-conflicts"
+          runbook: "docs/recovery.md#when-finality-conflicts"
       - alert: KestrelDisagrees
         expr: kestrel_condition{condition="alarm"} == 1
         labels: { severity: critical }
@@ -75,7 +75,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Another process signs with a key of {{ $labels.instance }}."
-          runbook: "docs/operating.md#a-key-in-use-elsewhere"
+          runbook: "docs/keys.md#a-key-in-use-elsewhere"
       - alert: KestrelWrongClock
         # A short slot tolerates less: 300 ms on the fast preset.
         expr: abs(kestrel_clock_offset_millis) > clamp(0.6 * kestrel_slot_millis, 300, 2000)
@@ -95,7 +95,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "A read on {{ $labels.instance }} met a fault of its disk or memory."
-          runbook: "docs/operating.md#restoring"
+          runbook: "docs/recovery.md#restoring"
       - alert: KestrelNotSigning
         expr: kestrel_condition{condition="not_signing"} == 1
         labels: { severity: critical }
@@ -134,7 +134,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has finalized nothing for {{ $value }} slots."
-          runbook: "docs/operating.md#when-finality-stops"
+          runbook: "docs/recovery.md#when-finality-stops"
       - alert: KestrelKeySilent
         expr: kestrel_key_standing{state="silent"} == 1
         for: 5m

@@ -1,4 +1,4 @@
-// What an operator may and may not do with a node's folder (docs/operating.md).
+// What an operator may and may not do with a node's folder (docs/recovery.md).
 
 import assert from "node:assert/strict";
 import { cpSync } from "node:fs";

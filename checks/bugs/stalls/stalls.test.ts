@@ -1,4 +1,4 @@
-// Stages the stalls of docs/operating.md ("When finality stops") and docs/limits.md, one after
+// Stages the stalls of docs/recovery.md ("When finality stops") and docs/limits.md, one after
 // another. In each, /health must name the way out, and that way must bring finality back.
 
 import { appendFileSync, cpSync, rmSync } from "node:fs";

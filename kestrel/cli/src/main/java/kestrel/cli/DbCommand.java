@@ -64,7 +64,7 @@ public final class DbCommand {
       Optional<String> loss = new HighestFinalized(config.data(), store).loss();
       if (loss.isPresent()) {
         throw new OperatorError(
-            loss.get() + ". Check the disk. See \"Restoring\" in docs/operating.md.");
+            loss.get() + ". Check the disk. See \"Restoring\" in docs/recovery.md.");
       }
       store.verifyFiles();
       if (Divergence.savedIn(store) instanceof Divergence found) {
@@ -147,7 +147,7 @@ public final class DbCommand {
     Config config = options.read();
     try (Blockchain chain = config.openChain()) {
       if (chain.store().divergence() != null) {
-        throw new OperatorError("this node has diverged, and imports nothing (docs/operating.md)");
+        throw new OperatorError("this node has diverged, and imports nothing (docs/recovery.md)");
       }
       if (allowExpired
           || Files.isRegularFile(file)

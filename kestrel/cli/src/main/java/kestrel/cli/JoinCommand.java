@@ -103,7 +103,7 @@ public final class JoinCommand implements Callable<Integer> {
             new NetworkSyncPeers(store.genesis(), config.identity(), network.listen(), first)) {
       if (store.divergence() != null) {
         throw new OperatorError(
-            "this node has diverged, and joining would hide that. See docs/operating.md.");
+            "this node has diverged, and joining would hide that. See docs/recovery.md.");
       }
       if (config.storage().archive() && store.finalized().number() > 0 && !discardHistory) {
         throw new OperatorError(

@@ -78,7 +78,7 @@ record SignerReport(JsonNode json) {
       case "no_node" ->
           "NO NODE: none is present, so nothing is signed. Check the nodes, and their logs.";
       case "untrusted" ->
-          "UNTRUSTED: a key's log is lost or old, or the key is in use elsewhere. This clears within a few slots while finality goes on. In a stall that needs the key, see kestrel history trust in docs/operating.md.";
+          "UNTRUSTED: a key's log is lost or old, or the key is in use elsewhere. This clears within a few slots while finality goes on. In a stall that needs the key, see kestrel history trust in docs/recovery.md.";
       case "dispute" ->
           "DISPUTE: "
               + json.path("dispute").asString()

@@ -166,7 +166,7 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     }
     if (finality.restsOnRejected()) {
       return "A quorum has prevoted a block that this node rejects. If it is invalid, patching will"
-          + " not end this round: skip it, as docs/operating.md says under kestrel history skip.";
+          + " not end this round: skip it, as docs/recovery.md says under kestrel history skip.";
     }
     for (FinalityReport.Tally tally : finality.tallies()) {
       int lacking = lacking(tally);

@@ -184,7 +184,7 @@ final class PeerComparison {
       throw new OperatorError(
           ("not joining: a quorum finalized %s, which this node rejects by rule %s: %s. Its witness"
                   + " came from %s. See \"When the node has diverged\" in"
-                  + " docs/operating.md.")
+                  + " docs/recovery.md.")
               .formatted(block, rejected.rule(), rejected.detail(), peer.address()));
     }
     return verdict != null && foundValid.add(block.hash());

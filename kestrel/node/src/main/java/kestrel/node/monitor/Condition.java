@@ -20,16 +20,16 @@ public enum Condition {
       "Another process signs with one of this node's keys. Stop the one that you do not want. If this node is left, it takes the key by itself."),
   TAKEN_OVER(
       false,
-      "Another process has claimed one of this node's keys, so this one has stopped signing with it. Stop the one that you do not want. If this node is left, it takes the key back by itself while finality goes on. If finality has stopped for want of the key, bring the other process back. If that has restarted without ever signing, stop it for good, and see kestrel history trust in docs/operating.md."),
+      "Another process has claimed one of this node's keys, so this one has stopped signing with it. Stop the one that you do not want. If this node is left, it takes the key back by itself while finality goes on. If finality has stopped for want of the key, bring the other process back. If that has restarted without ever signing, stop it for good, and see kestrel history trust in docs/keys.md."),
   HANDOVER_STALLED(
       false,
-      "Finality stopped while another process was claiming one of this node's keys. Keep both running and connected, and it gives the key back within 16 slots. If it has restarted or is gone, and never signed, keep it stopped, stop this node and run kestrel history trust. See docs/operating.md."),
+      "Finality stopped while another process was claiming one of this node's keys. Keep both running and connected, and it gives the key back within 16 slots. If it has restarted or is gone, and never signed, keep it stopped, stop this node and run kestrel history trust. See docs/keys.md."),
   DISPUTE(
       true,
       "This node and its partner disagree, so one client has a bug. If finality has stopped, choose one with kestrel signer --choose."),
   EXPIRED(
       false,
-      "This node's last finalized block is older than the lock, so its validators could forge a chain. Check the clock. Then set checkpoint to what kestrel checkpoint prints on a node that you trust, and restart. See docs/operating.md."),
+      "This node's last finalized block is older than the lock, so its validators could forge a chain. Check the clock. Then set checkpoint to what kestrel checkpoint prints on a node that you trust, and restart. See docs/recovery.md."),
   WRONG_CHECKPOINT(
       false,
       "The checkpoint is not on this node's chain, or is older than the sets that it keeps. Compare it with a fresh one from another node that you trust."),
@@ -47,13 +47,13 @@ public enum Condition {
       "Slot 0 is still ahead, and a key of the first set has an untrusted log, so it will not vote. If this network is new, stop the node, run kestrel genesis launch on its genesis file, and start it again."),
   CATCHING_UP(
       false,
-      "No block made since this node started is final yet. Before a launch, that is as it should be. Otherwise, if it lasts, check its peers and its clock. If finality has stopped, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, exported keys need kestrel history import, and a round that cannot end needs kestrel history skip."),
+      "No block made since this node started is final yet. Before a launch, that is as it should be. Otherwise, if it lasts, check its peers and its clock. If finality has stopped, see When finality stops in docs/recovery.md: untrusted logs need kestrel history trust, exported keys need kestrel history import, and a round that cannot end needs kestrel history skip."),
   CONFLICT(
       true,
       "A quorum finalized a block that is not on this node's chain. Keep the proof, and tell other operators."),
   FORKED(
       false,
-      "Validators that are seated, or whose stake is locked, have finalized another chain. Rely on no answer until you know which chain the network keeps. See docs/operating.md."),
+      "Validators that are seated, or whose stake is locked, have finalized another chain. Rely on no answer until you know which chain the network keeps. See docs/recovery.md."),
   ALARM(
       true,
       "Others accept a block that this node rejects. One client has a bug: see the log and kestrel status."),
@@ -68,7 +68,7 @@ public enum Condition {
       "Most peers have finalized blocks that this node has not. Check its disk, cores and bandwidth."),
   STALLED(
       true,
-      "The network has stopped finalizing. Do not restart: kestrel status lists the validators that are missing. If they run, and it lasts, see When finality stops in docs/operating.md: untrusted logs need kestrel history trust, and a round that cannot end needs kestrel history skip."),
+      "The network has stopped finalizing. Do not restart: kestrel status lists the validators that are missing. If they run, and it lasts, see When finality stops in docs/recovery.md: untrusted logs need kestrel history trust, and a round that cannot end needs kestrel history skip."),
   NOT_VOTING(
       false,
       "Blocks are finalized without a vote from one of this node's keys. Check its signer, its disk, that the key is there and has not been exported, and that some of its peers follow votes."),
