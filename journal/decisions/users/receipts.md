@@ -90,4 +90,18 @@ Feeds also stopped asking the database for the newest headers. That was not time
 
 A till is at the watch's floor, within the noise of 130 samples. Both are 15 ms after finality, since a block's notices go out one by one.
 History is read at 560 to 1,000 full blocks a second on one core, so a feed that was away for a day at full load takes three to five minutes. Most of that finds nothing. A filter of each block's accounts, of about 4 kB, would skip 98% of blocks for one account, but the validator would have to decode events to write it.
-Receipts by hash and by nonce reach back only as far as those indexes, `kept_bodies`, though bodies and events stay while the disk has room.
+
+## How far back a search reaches
+
+The two indexes held `kept_bodies`, which is 80 minutes on the fast preset, though bodies and events stay while the disk has room. So a till that came back the next day was told 4002.
+An index was cut into spans of 1,024 blocks, and a search reads one key in each. The costs below are arithmetic, and only the last option was built.
+
+| Option | Against it |
+|---|---|
+| Just keep the spans | A quiet fast chain has 77,000 a year. And RocksDB held every filter in memory: 0.9 GB for each day at 4,000 a second |
+| One span, as an archive has | Random keys are rewritten at each level, for about 1.5 kB a payment, and nothing can be forgotten without reading the bodies |
+| Copy an old span to a flat file, as with events | A second format, and a sync of 70 MB that a vote could wait behind |
+| **End a span at 128 MB, and let RocksDB read filters in parts through a cache of 64 MB** | A search that finds nothing reads about 100 spans for each busy day that is kept. History takes a third more disk |
+
+That also bounds an archive's memory, which grew with its filters. A refusal asks whether its transaction has just run, and anyone can cause one, so it still searches only `kept_bodies`.
+We have not timed a search on days of history.

@@ -1,5 +1,6 @@
 package kestrel.store;
 
+import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import kestrel.store.api.StoreOptions;
 import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.TransactionSearch.Place;
 import kestrel.store.blocks.BlockStore;
+import kestrel.store.disk.DatabaseKeys;
+import kestrel.store.disk.RocksDatabase;
 import kestrel.trie.Changes;
 import kestrel.trie.State;
 import org.junit.jupiter.api.AfterEach;
@@ -154,6 +157,26 @@ class OldBlocksTest {
     assertThat(chain.store.findRecentTransaction(transactionOf(2300)).place()).isNotNull();
     assertThat(chain.store.findRecentTransaction(transactionOf(2299)))
         .isEqualTo(new TransactionSearch(2300, 4500, null));
+  }
+
+  @Test
+  void anIndexThatListsNoSpansHasOneForEachStepAndGrowsFromThere() {
+    chain.close();
+    chain = new TestChain(temp, 1, OPTIONS.withKeptBodies(2200));
+    growTo(3500, Changes.builder().build());
+    chain.close();
+    try (RocksDatabase database = new RocksDatabase(chain.folder.resolve("chain"), OPTIONS)) {
+      database.writeDurably(
+          batch -> batch.deleteRange(RECORDS, DatabaseKeys.of('S'), DatabaseKeys.after('S')));
+    }
+
+    chain = new TestChain(temp, 1, OPTIONS.withKeptBodies(2200).withHistoryBytes(1L << 40));
+    growTo(4200, Changes.builder().build());
+    chain.reopen();
+
+    for (int number = 1280; number <= 4200; number++) {
+      assertThat(find(number)).isEqualTo(new TransactionSearch(1280, 4200, new Place(number, 0)));
+    }
   }
 
   @Test

@@ -18,9 +18,9 @@ import kestrel.trie.KeyValue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the transactions of the finalized blocks are, by a hash of each or of its name. A key begins
- * with its block's span, so a search reads one key in each span, and an old span goes without its
- * bodies being read. An archive's whole index lets nothing go, and so is one span.
+ * Where the transactions of the finalized blocks are, by a hash of each or of its name. A key
+ * begins with its block's span, so a search reads one key in each span, and an old span goes
+ * without its bodies being read. An archive's whole index lets nothing go, and so is one span.
  */
 final class TransactionIndex {
   private static final char SPANS = 'S';
@@ -154,7 +154,9 @@ final class TransactionIndex {
   private IndexSpans spansFor(long number) {
     IndexSpans spans = indexed.spans;
     boolean isFull =
-        !letters.isWhole && spans.canBeginAt(number) && bytesFrom(spans.newest()) >= reach.spanBytes;
+        !letters.isWhole
+            && spans.canBeginAt(number)
+            && bytesFrom(spans.newest()) >= reach.spanBytes;
     return isFull ? spans.beginningAt(number) : spans;
   }
 
