@@ -31,7 +31,10 @@ public final class TlsRehearsal {
 
   private static EmbeddedChannel endOf(SslContext context) {
     EmbeddedChannel channel = new EmbeddedChannel();
-    channel.pipeline().addLast(Identity.withCheapGroups(context.newHandler(channel.alloc())));
+    SslHandler tls = Identity.withCheapGroups(context.newHandler(channel.alloc()));
+    // There is no peer to be late, only a process that is paused or starved.
+    tls.setHandshakeTimeoutMillis(0);
+    channel.pipeline().addLast(tls);
     return channel;
   }
 
