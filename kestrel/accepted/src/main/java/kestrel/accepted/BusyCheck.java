@@ -18,6 +18,7 @@ final class BusyCheck {
   private final TransactionPool pool;
   private final Records records;
   private final WaitLimit waitLimit;
+  private final RefusedLately refused = new RefusedLately();
 
   /**
    * By address, those that have passed and are still being validated. The pool's lock guards it.
@@ -40,17 +41,26 @@ final class BusyCheck {
     while (results.size() < all.size()) {
       List<ClientTransaction> rest = all.subList(results.size(), all.size());
       int passed = pool.locked(() -> countPassing(address, roomAmong(rest, address, behindMillis)));
-      if (passed == 0) {
-        results.addAll(screenByName(rest, address, take));
-      } else {
-        try {
-          results.addAll(take.apply(rest.subList(0, passed)));
-        } finally {
-          pool.locked(() -> countPassing(address, -passed));
-        }
-      }
+      results.addAll(
+          passed == 0
+              ? screenByName(rest, address, behindMillis, take)
+              : takePassed(rest.subList(0, passed), address, take));
     }
     return results;
+  }
+
+  private List<SubmitResult> takePassed(
+      List<ClientTransaction> passed,
+      String address,
+      Function<List<ClientTransaction>, List<SubmitResult>> take) {
+    if (passed.isEmpty()) {
+      return List.of();
+    }
+    try {
+      return take.apply(passed);
+    } finally {
+      pool.locked(() -> countPassing(address, -passed.size()));
+    }
   }
 
   private int roomAmong(List<ClientTransaction> submissions, String address, long behindMillis) {
@@ -67,6 +77,7 @@ final class BusyCheck {
   private List<SubmitResult> screenByName(
       List<ClientTransaction> all,
       String address,
+      long behindMillis,
       Function<List<ClientTransaction>, List<SubmitResult>> take) {
     List<Transaction> transactions = all.stream().map(ClientTransaction::transaction).toList();
     List<ClientTransaction> passed = new ArrayList<>();
@@ -74,19 +85,25 @@ final class BusyCheck {
     pool.atHead(
         at -> pool.validator().names(at, transactions),
         names -> {
+          long room =
+              waitLimit.roomForReturning(address, behindMillis) - passing.getOrDefault(address, 0);
           for (int i = 0; i < all.size(); i++) {
+            Transaction transaction = transactions.get(i);
             boolean waits =
-                isNew(transactions.get(i))
+                !(passed.size() < room && refused.has(transaction.hash()))
+                    && isNew(transaction)
                     && names.get(i) instanceof TransactionName name
                     && !goesAhead(name);
             refusals.add(waits ? waitLimit.refuse(address) : null);
-            if (!waits) {
+            if (waits) {
+              refused.add(transaction.hash());
+            } else {
               passed.add(all.get(i));
             }
           }
-          return true;
+          return countPassing(address, passed.size());
         });
-    var taken = take.apply(passed).iterator();
+    var taken = takePassed(passed, address, take).iterator();
     return refusals.stream().map(refusal -> refusal == null ? taken.next() : refusal).toList();
   }
 
@@ -100,7 +117,7 @@ final class BusyCheck {
   /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
   private boolean goesAhead(TransactionName name) {
     return waitLimit.outbids(name.tip())
-        || pool.queues().hasFrom(name.sender(), name.nonce(), AcceptedRoom.SHORT_RUN)
+        || pool.queues().hasFrom(name.sender(), name.nonce())
         || records.of(new Claim(name.sender(), name.nonce())) != null;
   }
 }

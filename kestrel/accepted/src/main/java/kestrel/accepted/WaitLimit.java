@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A long wait is tolerated, since a lost slot or a batch leaves one that soon drains. But an
  * address that has run into that bound offers more than the network carries, and is then held to a
  * wait that just keeps blocks full.
+ *
+ * <p>A short queue can carry less than a long one. So a payment that was refused and comes back may
+ * join the long one, or a load between the two would be refused for ever after one pause.
  */
 public final class WaitLimit {
   /** Any network carries so many in a moment, so a slow one cannot starve itself of work. */
@@ -36,9 +39,6 @@ public final class WaitLimit {
 
   /** The surplus that all addresses together may have waiting, besides what each has earned. */
   private static final int FOR_LIGHT_USERS = 8_192;
-
-  /** An address that sends faster than the node can even refuse still has so many waiting. */
-  static final int WHILE_BEHIND = 512;
 
   static final int MOST_EARNED_SURPLUS = 64;
 
@@ -203,21 +203,40 @@ public final class WaitLimit {
    * @param behindMillis a node that is slower than the network has its queue in the client's socket
    */
   long room(String address, long behindMillis) {
+    return room(address, behindMillis, isHeld(address));
+  }
+
+  /** The same for those that were refused before. */
+  long roomForReturning(String address, long behindMillis) {
+    return room(address, behindMillis, false);
+  }
+
+  private long room(String address, long behindMillis, boolean isHeld) {
     if (!refuses) {
       return Long.MAX_VALUE;
     }
-    boolean isHeld = isHeld(address);
     Waiting own = waiting.getOrDefault(address, NOTHING);
     long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
     long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
+    if (mustEmptySocket(address, behindMillis)) {
+      return few - own.all;
+    }
     // A wallet's odd call that ranks with a flood must not shut out its payments that outrank it.
     long mostSurplus =
         few + Math.min(isHeld ? 0 : (own.all - own.surplus) / 4, MOST_EARNED_SURPLUS);
     long byOwn =
         Math.max(mostSurplus - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
-    long room = Math.max(mostBacklog(isHeld) - backlog(), byOwn);
-    boolean isBehind = behindMillis > (isHeld ? params.gossipMillis() / 4 : units(1));
-    return isBehind ? Math.min(room, WHILE_BEHIND - own.all) : room;
+    return Math.max(mostBacklog(isHeld) - backlog(), byOwn);
+  }
+
+  /**
+   * Refusing is far quicker than taking, so it soon empties a socket. If even that is too slow, a
+   * quarter of the time still goes to taking, since only those who are taken stop coming back.
+   */
+  private boolean mustEmptySocket(String address, long behindMillis) {
+    long periodMillis = params.gossipMillis();
+    return behindMillis % periodMillis > periodMillis / 4
+        && (behindMillis > units(1) || isHeld(address));
   }
 
   boolean outbids(long tip) {

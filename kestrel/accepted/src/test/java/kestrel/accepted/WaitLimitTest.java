@@ -57,11 +57,11 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  void oneFarNonceLetsNoLongRunPassAndAReportAlwaysDoes() {
-    offer(sentBy(WALLET, 17, 0));
+  void aGapOfAnyLengthCanBeFilledAndAReportAlwaysPasses() {
+    offer(sentBy(WALLET, 200, 0));
     floodUntilRefused();
-    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
-    assertThat(submit(sentBy(WALLET, 1, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
+    assertThat(IntStream.range(0, 200)).allMatch(i -> submit(sentBy(WALLET, i, 0), FLOOD).isTaken());
+    assertThat(submit(sentBy(WALLET, 201, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
     chain.hasNames = false;
     assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
   }
@@ -165,12 +165,31 @@ class WaitLimitTest extends RecordsFixture {
 
   @Test
   void aNodeThatCannotKeepUpWithAClientRefusesItThoughTheBacklogIsShort() {
-    for (int nonce = 0; nonce < 10; nonce++) {
-      assertThat(takenOfFifty(nonce, 6000)).isEqualTo(50);
-    }
-    assertThat(takenOfFifty(10, 6001)).isEqualTo(WaitLimit.WHILE_BEHIND - 500);
-    assertThat(takenOfFifty(11, 251)).as("it is held now").isZero();
-    assertThat(takenOfFifty(11, 250)).isEqualTo(50);
+    assertThat(takenOfFifty(0, 5900)).isEqualTo(50);
+    assertThat(takenOfFifty(1, 6251)).isZero();
+    assertThat(takenOfFifty(1, 251)).as("it is held now").isZero();
+    assertThat(takenOfFifty(1, 250)).isEqualTo(50);
+  }
+
+  @Test
+  void aNodeThatNeverEmptiesTheSocketStillTakesSomeThoughManyWaitBehindGaps() {
+    IntStream.range(0, 1000).forEach(i -> submit(sentBy(50 + i % 50, 1 + i / 50, 0), FLOOD));
+    assertThat(takenOfFifty(0, 60_900)).isZero();
+    assertThat(takenOfFifty(0, 61_100)).isEqualTo(50);
+  }
+
+  @Test
+  void whatComesBackAfterARefusalMayJoinTheLongQueueButNoLongerOne() {
+    floodUntilRefused();
+    List<ClientTransaction> refused =
+        IntStream.range(0, 3000)
+            .mapToObj(i -> new ClientTransaction(ofFlood(flooded + i), null))
+            .toList();
+    assertThat(accepted.acceptAll(refused, FLOOD)).noneMatch(SubmitResult::isTaken);
+    finalize(fill(2000));
+    assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(accepted.acceptAll(refused, FLOOD)).anyMatch(SubmitResult::isTaken);
+    assertThat(pool.size()).isEqualTo(WaitLimit.BURST);
   }
 
   private long takenOfFifty(int nonce, long behindMillis) {
@@ -227,13 +246,17 @@ class WaitLimitTest extends RecordsFixture {
     return accepted.accept(transaction, address, null);
   }
 
+  private static Transaction ofFlood(int number) {
+    return sentBy(number % FLOODERS, number / FLOODERS, 0);
+  }
+
   private int floodUntilRefused() {
     return sendUntilRefused(FLOOD);
   }
 
   private int sendUntilRefused(String address) {
     int before = flooded;
-    while (submit(sentBy(flooded % FLOODERS, flooded / FLOODERS, 0), address).isTaken()) {
+    while (submit(ofFlood(flooded), address).isTaken()) {
       flooded++;
     }
     assertThat(refusals.getLast()).isInstanceOf(SubmitResult.Busy.class);

@@ -76,11 +76,10 @@ public final class SenderQueues {
     return queues.get(sender) instanceof SenderQueue queue && queue.entries.containsKey(nonce);
   }
 
-  /** Whether it holds one of this sender's with this nonce, or one of the next few. */
-  public boolean hasFrom(Key sender, long nonce, int few) {
+  /** Whether it holds one of this sender's with this nonce, or a later one. */
+  public boolean hasFrom(Key sender, long nonce) {
     return queues.get(sender) instanceof SenderQueue queue
-        && queue.entries.ceilingKey(nonce) instanceof Long next
-        && Long.compareUnsigned(next - nonce, few) <= 0;
+        && Long.compareUnsigned(nonce, queue.last().nonce) <= 0;
   }
 
   int readyCount() {
