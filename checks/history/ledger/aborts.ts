@@ -9,8 +9,8 @@ import { accountOf } from "./wrappers.js";
 
 const SKIPS_COVERED = 1000;
 const TOLLS_COVERED = 1_000_000;
-/** Of the largest values, in the memory of one call. */
-const ITEMS_COVERED = 200;
+/** What one call can read into its memory: 200 of the largest values, each with its length. */
+const BYTES_COVERED = 200 * (65_536 + 4);
 
 /** Spec H5. */
 const FREE_DEPTH = 16;
@@ -32,7 +32,7 @@ export function mayAbort(state: State, sender: Hex, call: Call): boolean {
   });
   return (
     (has("clearFrom") && state.clears + clears > SKIPS_COVERED) ||
-    clears > ITEMS_COVERED ||
+    sum([...new Set(keys)].map((key) => state.trie.get(key)?.length ?? 0)) > BYTES_COVERED ||
     owners.some(([owner]) => state.parent.depthUnder(keyOf(Key.Data, owner)) > FREE_DEPTH) ||
     mostWriteTolls(state, keys) > TOLLS_COVERED
   );
