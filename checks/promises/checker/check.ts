@@ -1,6 +1,7 @@
 import type { Line } from "../common/record.js";
 import { checkHalts, checkNoFalseHalt } from "./divergence.js";
 import { Evidence } from "./evidence.js";
+import { checkIssuance } from "./issuance.js";
 import { checkProgress } from "./progress.js";
 import { Reads } from "./reads.js";
 import { Rivals } from "./rivals.js";
@@ -19,6 +20,7 @@ export function check(lines: Line[]): Verdicts {
   const rivals = new Rivals(evidence);
   new Reads(evidence, rivals).check();
   new Transactions(evidence, rivals).check();
+  checkIssuance(evidence);
   checkProgress(evidence);
   noteSize(evidence);
   return evidence.verdicts;

@@ -6,16 +6,9 @@ import { encodeHeader } from "../common/headers.js";
 import { EVENTS_KEY, hashOf } from "../common/program.js";
 import type { Line } from "../common/record.js";
 import { check } from "./check.js";
+import { alsoSaying, answerTo, flipped, type Lie, saying } from "./lies.js";
+import { paymentLies } from "./payment-lies.js";
 import { Runs } from "./runs.js";
-
-interface Lie {
-  promise: number;
-  name: string;
-  /** It is told in the last line that fits. */
-  fits(line: Line): unknown;
-  /** The lines that take its place. */
-  tell(line: Line): Line[];
-}
 
 /** Says whether every lie was caught. One that fits no line is named, and passed over. */
 export function doctor(lines: Line[]): boolean {
@@ -23,7 +16,11 @@ export function doctor(lines: Line[]): boolean {
   const honest = brokenIn(lines);
   const runs = new Runs(lines);
   let missed = 0;
-  for (const { promise, name, fits, tell } of [...chainLies(runs), ...otherLies(runs)]) {
+  for (const { promise, name, fits, tell } of [
+    ...chainLies(runs),
+    ...otherLies(runs),
+    ...paymentLies(runs),
+  ]) {
     const at = lines.findLastIndex(fits);
     if (at < 0) {
       console.log(`no such line  P${promise}: ${name}`);
@@ -35,22 +32,6 @@ export function doctor(lines: Line[]): boolean {
     if (!isCaught) missed++;
   }
   return missed === 0;
-}
-
-function flipped(digits: string): string {
-  return `${digits.slice(0, 40)}${digits[40] === "0" ? "1" : "0"}${digits.slice(41)}`;
-}
-
-function answerTo(method: string, fits: Lie["fits"] = () => true): Lie["fits"] {
-  return (line) => line.type === "ask" && line.method === method && line.result && fits(line);
-}
-
-function saying(change: (result: any) => unknown): Lie["tell"] {
-  return (line) => [{ ...line, result: change(line.result) }];
-}
-
-function alsoSaying(change: (result: any) => unknown): Lie["tell"] {
-  return (line) => [line, ...saying(change)(line)];
 }
 
 /** Lies about blocks and their states. */
@@ -80,9 +61,9 @@ function chainLies(runs: Runs): Lie[] {
     },
     {
       promise: 7,
-      name: "the other program's version",
+      name: "another program's version",
       fits: answerTo("state_getRuntimeVersion", ({ params }) => params[0]),
-      tell: saying((version) => ({ ...version, specVersion: 3 - version.specVersion })),
+      tell: saying((version) => ({ ...version, specVersion: version.specVersion + 1 })),
     },
     {
       promise: 16,

@@ -5,15 +5,30 @@ import { accountKey } from "../../attacks/protocol/transactions.js";
 import { Key } from "../../history/ledger/state.js";
 import { concat, hex, type Hex, toUint, uint, unhex } from "../../history/scale.js";
 import { Call, NUMBER_KEY, type Transaction } from "../common/program.js";
+import { type Operation, WrappedCall } from "./wrapped.js";
 
 const LEAST_BALANCE = 10n ** 9n;
 const DEPOSIT_PER_BYTE = 10n ** 6n;
 const QUOTE_PACES = 8;
-const PRICES: Record<number, { base: number; perByte: number; perFuel: number }> = {
-  1: { base: 1e8, perByte: 1e5, perFuel: 100 },
-  2: { base: 1.5e8, perByte: 2e5, perFuel: 120 },
-  3: { base: 1.5e8, perByte: 2e5, perFuel: 120 },
-};
+const OVERDRAWN = "Balances.InsufficientBalance";
+const FIRST_PRICES = { base: 1e8, perByte: 1e5, perFuel: 100 };
+const LATER_PRICES = { base: 1.5e8, perByte: 2e5, perFuel: 120 };
+
+/** Only a payment and its reference have fields here. */
+export interface Event {
+  name: string;
+  from?: Hex;
+  to?: Hex;
+  amount?: bigint;
+  reference?: Hex;
+}
+
+/** What a transaction paid, and what came of it. */
+export interface Result {
+  fee: bigint;
+  events: Event[];
+  error?: string;
+}
 
 interface Account {
   free: bigint;
@@ -23,8 +38,9 @@ interface Account {
 export class State {
   version = 1;
   nonces = new Map<Hex, number>();
-  /** What each of this block's modelled transactions paid, and what came of it. */
-  readonly results = new Map<Hex, { fee: bigint; hasMoved: boolean; hasFailed: boolean }>();
+  operations = new Map<string, Operation>();
+  /** Of this block's modelled transactions. */
+  readonly results = new Map<Hex, Result>();
   private approvals = new Map<Hex, Hex>();
   private upgrade?: { at: number; version: number };
   private oldFeesUntil = 0;
@@ -40,6 +56,7 @@ export class State {
     const next = new State(new Map(this.values), this.versions);
     next.version = this.version;
     next.nonces = new Map(this.nonces);
+    next.operations = new Map(this.operations);
     next.approvals = new Map(this.approvals);
     next.upgrade = this.upgrade;
     next.oldFeesUntil = this.oldFeesUntil;
@@ -80,36 +97,46 @@ export class State {
   }
 
   private spend(sender: Hex, transaction: Transaction, number: number): void {
-    const { length, era, weight, tip, key, item, to, value } = transaction;
+    const { hash, length, era, weight, tip, call, nonce, key, item, to, value, wrapped } =
+      transaction;
     const birth = era ? number - ((number - era.phase) % era.period) : Infinity;
-    const payer = this.account(sender)!;
-    const { base, perByte, perFuel } = PRICES[birth < this.oldFeesUntil ? 1 : this.version];
+    const isOld = birth < this.oldFeesUntil || this.version === 1;
+    const { base, perByte, perFuel } = isOld ? FIRST_PRICES : LATER_PRICES;
     const fee = BigInt(base + perByte * length + perFuel * weight!) + tip!;
-    const afterFee = (payer.free -= fee);
-    if (key) this.store(payer, key, item);
-    else if (to !== sender) this.transfer(payer, to!, value!);
-    const hasMoved = !key && payer.free !== afterFee;
-    const hasFailed =
-      transaction.call === Call.Batch ||
-      (!key && (to === sender ? value! > afterFee : value! > 0n && !hasMoved));
-    this.results.set(transaction.hash, { fee, hasMoved, hasFailed });
-    this.save(sender, payer);
+    const payer = this.account(sender)!;
+    this.save(sender, { ...payer, free: payer.free - fee });
+
+    const dispatch = new WrappedCall(this, number, nonce!);
+    let error: string | void = undefined;
+    if (key) this.store(sender, key, item);
+    else if (wrapped) error = dispatch.run(sender, wrapped);
+    else if (call === Call.Batch) error = OVERDRAWN;
+    else error = this.transfer(sender, to!, value!, dispatch.events);
+    this.results.set(hash, { fee, events: dispatch.events, ...(error ? { error } : {}) });
   }
 
-  private store(owner: Account, key: Hex, item?: Hex): void {
+  private store(owner: Hex, key: Hex, item?: Hex): void {
     const depositFor = (it?: Hex) => (it ? BigInt(concat(key, it).length) * DEPOSIT_PER_BYTE : 0n);
-    const change = depositFor(item) - depositFor(this.values.get(key));
-    owner.free -= change;
-    owner.reserved += change;
+    this.reserve(owner, depositFor(item) - depositFor(this.values.get(key)));
     if (item) this.values.set(key, item);
     else this.values.delete(key);
   }
 
-  private transfer(payer: Account, to: Hex, value: bigint): void {
-    const payee = this.account(to);
-    if (value + LEAST_BALANCE > payer.free || (!payee && value < LEAST_BALANCE)) return;
-    this.save(to, { free: (payee?.free ?? 0n) + value, reserved: payee?.reserved ?? 0n });
-    payer.free -= value;
+  reserve(id: Hex, change: bigint): void {
+    const { free, reserved } = this.account(id)!;
+    this.save(id, { free: free - change, reserved: reserved + change });
+  }
+
+  /** Gives the error, if it fails. */
+  transfer(from: Hex, to: Hex, amount: bigint, events: Event[]): string | void {
+    const [payer, payee] = [this.account(from), this.account(to)];
+    if (!payer || amount > payer.free) return OVERDRAWN;
+    if (to === from || !amount) return;
+    if (amount + LEAST_BALANCE > payer.free) return "Balances.Expendability";
+    if (!payee && amount < LEAST_BALANCE) return "Balances.ExistentialDeposit";
+    this.save(to, { free: (payee?.free ?? 0n) + amount, reserved: payee?.reserved ?? 0n });
+    this.save(from, { ...payer, free: payer.free - amount });
+    events.push({ name: "Transfer", from, to, amount });
   }
 
   private account(id: Hex): Account | undefined {

@@ -1,4 +1,4 @@
-// Receipts and feeds, which only Kestrel serves: P390, P392 and P393.
+// Receipts and feeds, which only Kestrel serves: P390, P392, P393, P400 to P402 and P404.
 
 import { isDeepStrictEqual } from "node:util";
 import { decodeAddress } from "@polkadot/util-crypto";
@@ -7,11 +7,15 @@ import { Code } from "../common/answers.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
+import type { Event } from "./model.js";
 import type { Rivals } from "./rivals.js";
+import { promisesOf } from "./wrapped.js";
 
 export const RECEIPT_METHODS = ["tessera_receiptByNonce", "tessera_events"];
 /** Events are kept as long as bodies (spec N11, R6.1). */
 const KEPT_BLOCKS = 4095;
+const FED_EVENTS = ["Transfer", "Referenced", "TransactionFeePaid"];
+const UNMODELLED_EVENTS = /^(Extrinsic|TransactionFeePaid|NewAccount|Reserved|Unreserved)/;
 
 const idOf = (address: string) => hex(Buffer.from(decodeAddress(address)));
 
@@ -39,19 +43,24 @@ export class Receipts {
     } else if ((result.finalized.number ?? result.finalized) >= finality.chain.length) {
       // The record can end before the recorder hears of the last blocks.
     } else if (isFeed) {
-      verdicts.hold(
-        393,
-        this.isWholePage(params[0][0], params[1], result),
-        "wrong-page-of-a-feed",
-        line,
-        show,
-      );
+      const isRight = this.isWholePage(params[0][0], params[1], result);
+      const hasReferences = result.events.some(({ name }: any) => name === "Referenced");
+      verdicts.hold(hasReferences ? [393, 401] : 393, isRight, "wrong-page-of-a-feed", line, show);
     } else {
       const isUsed = winner && winner.block.number <= result.finalized.number;
       const isRight = isUsed
         ? isReceiptOf(winner.block, winner.index, result.receipt)
         : !result.receipt;
-      verdicts.hold(390, isRight, "wrong-receipt", line, show);
+      const wrapped = isUsed && winner.block.body![winner.index].wrapped;
+      if (wrapped)
+        verdicts.note(`receipts of a ${wrapped.name} call: ${result.receipt?.error ?? "success"}`);
+      verdicts.hold(
+        [390, ...(wrapped ? promisesOf(wrapped) : [])],
+        isRight,
+        "wrong-receipt",
+        line,
+        show,
+      );
       if (result.receipt) verdicts.hold(392, true, "forgot-events");
     }
   }
@@ -64,41 +73,41 @@ export class Receipts {
     const modelled = new Set(blocks.flatMap(({ state }) => [...(state?.results.keys() ?? [])]));
     const told = events
       .filter(({ transaction }: any) => modelled.has(transaction))
-      .filter(({ name }: any) => name === "Transfer" || name === "TransactionFeePaid")
-      .map(({ block, transaction, name, fields }: any) => [
-        block.hash,
-        transaction,
-        name,
-        BigInt(fields.amount ?? fields.actual_fee),
-      ]);
+      .filter(({ name }: any) => FED_EVENTS.includes(name))
+      .map((event: any) => [event.block.hash, event.transaction, eventOf(event)]);
     const expected = blocks.flatMap(({ hash: block, body, state }) =>
-      (body ?? []).flatMap(({ hash, sender, to, value }) => {
+      (body ?? []).flatMap(({ hash, sender }) => {
         const result = state?.results.get(hash);
-        const isParty = sender === account || to === account;
-        return [
-          ...(result?.hasMoved && isParty ? [[block, hash, "Transfer", value]] : []),
-          ...(result && sender === account
-            ? [[block, hash, "TransactionFeePaid", result.fee]]
-            : []),
-        ];
+        if (!result) return [];
+        const own = result.events.filter(({ from, to }) => from === account || to === account);
+        if (sender === account) own.push({ name: "TransactionFeePaid", amount: result.fee });
+        return own.map((event) => [block, hash, event]);
       }),
     );
     return isDeepStrictEqual(told, expected);
   }
 }
 
+/** As much of it as the model has. */
+function eventOf({ name, fields }: any): Event {
+  if (name === "TransactionFeePaid") return { name, amount: BigInt(fields.actual_fee) };
+  if (!FED_EVENTS.includes(name)) return { name };
+  const { from, to, amount, reference } = fields;
+  const payment = { name, from: idOf(from), to: idOf(to), amount: BigInt(amount) };
+  return reference ? { ...payment, reference } : payment;
+}
+
 function isReceiptOf({ hash, number, body, state }: Block, index: number, receipt: any): boolean {
-  const { hash: transaction, sender, to, value } = body![index];
+  const { hash: transaction } = body![index];
   const place = { transaction, block: { hash, number }, index };
   if (!isDeepStrictEqual({ ...receipt, ...place }, receipt)) return false;
   const result = state?.results.get(transaction);
   if (!result) return true;
-  const transfers = receipt.events
-    .filter(({ name }: any) => name === "Transfer")
-    .map(({ fields }: any) => [idOf(fields.from), idOf(fields.to), BigInt(fields.amount)]);
+  const events = receipt.events.filter(({ name }: any) => !UNMODELLED_EVENTS.test(name));
   return (
     BigInt(receipt.fee) === result.fee &&
-    receipt.outcome === (result.hasFailed ? "failed" : "succeeded") &&
-    isDeepStrictEqual(transfers, result.hasMoved ? [[sender, to, value]] : [])
+    receipt.outcome === (result.error ? "failed" : "succeeded") &&
+    receipt.error === (result.error ?? null) &&
+    isDeepStrictEqual(events.map(eventOf), result.events)
   );
 }

@@ -1,8 +1,10 @@
-// What became of each transaction, and what its sender was told: P15, P18, P28, P34 to P39, P59 and P62.
+// What became of each transaction, and what its sender was told: P15, P18, P28, P34 to P39, P59, P62,
+// P320, P321, P402 and P403.
 
 import type { Hex } from "../../history/scale.js";
 import { Code, isUndecided } from "../common/answers.js";
 import { append } from "../common/maps.js";
+import { chainUnitMillis } from "../common/layout.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
@@ -18,6 +20,12 @@ const ANNOUNCED_MILLIS = 500;
 const WATCH_MILLIS = 20_000;
 /** The call that an honest key's node may send unsigned, and that accuses nobody. */
 const HARMLESS_REPORT = 0;
+/** Spec R5.1. */
+const SHORT_RUN = 16;
+
+function isBusy({ error }: Line): boolean {
+  return error?.code === Code.NoRoom && typeof error.data === "object";
+}
 
 function isLetGo(update: any): boolean {
   return !!update.usurped || update === "dropped" || update === "invalid";
@@ -33,12 +41,17 @@ export class Transactions {
   private readonly updates = new Map<Hex, Line[]>();
   private readonly givenUpAt = new Map<Hex, number>();
   private readonly closedAt = new Map<string, number>();
+  /** When a block, on any fork, first used each sender's nonce. */
+  private readonly firstSeen = new Map<string, number>();
 
   constructor(
     private readonly evidence: Evidence,
     private readonly rivals: Rivals,
   ) {
-    const { runs } = evidence;
+    const { runs, blocks } = evidence;
+    for (const { seen, body } of blocks.all.toSorted((a, b) => b.seen - a.seen)) {
+      for (const { sender, nonce } of body ?? []) this.firstSeen.set(`${sender} ${nonce}`, seen);
+    }
     for (const line of runs.linesOf("submit")) this.submissions.set(line.hash, line);
     for (const line of runs.linesOf("update")) append(this.updates, line.hash, line);
     for (const { hash, time } of runs.linesOf("gave-up")) this.givenUpAt.set(hash, time);
@@ -57,6 +70,9 @@ export class Transactions {
         continue;
       }
       this.evidence.noteIfEarly(submission, "a submission");
+      if (submission.isSponsored && submission.isForged) {
+        this.hold(402, !!submission.error, "accepted-a-call-for-another", submission);
+      }
       if (submission.error?.code === Code.Unconfirmed) this.checkUnconfirmed(submission);
       else if (submission.error) this.checkRefusal(submission);
       else this.checkAccepted(submission);
@@ -122,6 +138,7 @@ export class Transactions {
     this.hold(39, !this.finalizedIn.has(hash), "refused-and-finalized", submission);
     const isHalted = error.code === Code.Halted && !!runs.of(submission).plant;
     this.hold(28, REFUSALS.includes(error.code) || isHalted, "wrong-error", submission);
+    if (isBusy(submission)) this.checkBusy(submission);
     if (!JUDGEMENTS.includes(error.code)) return;
 
     if (lastBlock) {
@@ -134,7 +151,34 @@ export class Transactions {
           this.rivals.keptBy(submission, time).length > 0 ||
           this.mayBeOutOfEra(submission) ||
           (error.code === Code.Behind && mayBeRecalling(runs, submission));
-    this.hold(39, isTrue, "refused-a-valid-one", submission);
+    this.hold(submission.isSponsored ? [39, 403] : 39, isTrue, "refused-a-valid-one", submission);
+  }
+
+  /** It is judged by what this run of the node had accepted, and no block had used (spec R5.1). */
+  private checkBusy(submission: Line): void {
+    const { runs } = this.evidence;
+    const { hash, error, nonce, node, run, sent } = submission;
+    const millis = error.data.retry_after_millis;
+    const saysWhen =
+      Number.isInteger(millis) && millis >= 1 && millis <= 4 * chainUnitMillis(runs.setup.options);
+    this.hold(320, saysWhen && !this.finalizedIn.has(hash), "wrong-busy-refusal", submission);
+
+    const isPooled = (it: Line) =>
+      !it.error &&
+      !it.lastBlock &&
+      it.node === node &&
+      it.run === run &&
+      it.time < sent &&
+      !this.wasRun(it, submission);
+    const isAwaited = Array.from({ length: SHORT_RUN + 1 }, (_, ahead) => nonce + ahead).some(
+      (next) => this.rivals.of({ ...submission, nonce: next }).some(isPooled),
+    );
+    this.hold(321, !isAwaited, "busy-for-a-nonce-that-others-wait-for", submission);
+  }
+
+  /** Whether some block had used its nonce by the time of that answer. */
+  private wasRun({ sender, nonce }: Line, answer: Line): boolean {
+    return (this.firstSeen.get(`${sender} ${nonce}`) ?? Infinity) < answer.time + ANNOUNCED_MILLIS;
   }
 
   /** A head may lag as far as the node's finalized block, and so lack the block of its birth. */
@@ -158,6 +202,7 @@ export class Transactions {
         winner.block.number > finality.heightOf(run.node, run.time);
       this.hold(18, wasFree, "accepted-a-nonce-it-had-finalized", submission);
     }
+    if (submission.isSponsored) this.hold(403, true, "refused-a-valid-one", submission);
     this.checkKept(submission);
     this.rivals.checkReplacement(submission);
     const updates = this.updatesOf(submission);
@@ -248,6 +293,13 @@ export class Transactions {
     const { runs, blocks } = this.evidence;
     const code = line.error?.code;
     const submission = this.submissions.get(line.hash)!;
+    if (isBusy(line))
+      this.hold(
+        321,
+        !!submission.lastBlock || this.wasRun(submission, line),
+        "busy-for-what-it-keeps",
+        line,
+      );
     if (line.isRepeat) this.hold(62, !!line.error, "told-twice-that-it-is-accepted", line);
     if (isUndecided(line.error) || submission.lastBlock || runs.of(line).plant) return;
     const usesItsNonce = ({ seen, body }: Block) =>

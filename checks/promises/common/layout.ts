@@ -57,3 +57,8 @@ export function chainSlotMillis({
 }): number {
   return preset === "fast" ? 400 : Number(slot);
 }
+
+/** U, of spec B1.0. */
+export function chainUnitMillis(options: { preset?: string; slot: string | number }): number {
+  return Math.max(1000, chainSlotMillis(options));
+}

@@ -3,6 +3,7 @@
 import { amount, bytes, itemKey, type Signer } from "../../attacks/protocol/transactions.js";
 import { blake256 } from "../../history/crypto.js";
 import { concat, Cursor, hex, type Hex, uint, unhex } from "../../history/scale.js";
+import { type Action, isWrapper, readAction } from "./wrappers.js";
 
 const SYSTEM = "0x26aa394eea5630e07c48ae0c9558cef7";
 export const NUMBER_KEY: Hex = `${SYSTEM}02a5c1b19ab7a04f536c519aca4983ac`;
@@ -41,6 +42,8 @@ export interface Transaction {
   enactedAt?: number;
   key?: Hex;
   item?: Hex;
+  /** Its call, if that holds calls. */
+  wrapped?: Action;
 }
 
 export function itemPrefix(owner: Hex): Hex {
@@ -72,6 +75,10 @@ function readEra(cursor: Cursor): Transaction["era"] {
 }
 
 function readArguments(call: Hex, sender: Hex, cursor: Cursor): Partial<Transaction> {
+  if (isWrapper(call)) {
+    const wrapped = readAction(cursor, call);
+    return { wrapped, weight: wrapped.weight };
+  }
   switch (call) {
     case Call.Transfer:
       cursor.take(1);

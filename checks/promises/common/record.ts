@@ -28,6 +28,8 @@ export type LineType =
   | "update"
   /** A client took an accepted transaction for lost, and signed another with its nonce. */
   | "gave-up"
+  /** The sum of all balances at a finalized block, and its total issuance. */
+  | "issuance"
   | "closed"
   | "header"
   | "vote";

@@ -2,12 +2,13 @@
 
 import { readFileSync } from "node:fs";
 import { accountKey, Signer } from "../../attacks/protocol/transactions.js";
-import { launcher, program, ROOT } from "../../clients/repository.js";
+import { CURRENT_VERSION, launcher, program, ROOT } from "../../clients/repository.js";
 import { blake256 } from "../../history/crypto.js";
 import { Key } from "../../history/ledger/state.js";
 import { Cursor, hex, type Hex, unhex } from "../../history/scale.js";
 import { command, LOCK_SLOTS, clockOptions } from "../common/layout.js";
 import { hashOf } from "../common/program.js";
+import { multisigAccount, sponsoredNonceKey } from "../common/wrappers.js";
 import { folder, options } from "./run.js";
 
 export const EPOCH_BLOCKS = 24;
@@ -75,18 +76,20 @@ export const [staker, hasty, fickle] = users.splice(0, 3);
 export const wallets = users.splice(0, NODES);
 export const senders = [...users, ...wallets, hasty, fickle];
 export const everyone = [...senders, staker, leaver, ...council];
+/** The owners of a multisig account, and one whose calls others sponsor. All four send payments too. */
+export const [sponsoredUser, ...signatories] = users.slice(1, 5);
+export const treasury = multisigAccount(signatories.map(({ id }) => id));
 export const newcomers = Array.from({ length: NEWCOMERS }, (_, at) => madeUp(`account ${at}`));
 export const unknownBlocks = [madeUp("no block")];
 
-const VERSIONS = [1, 2, 3] as const;
-/** By version. */
-export const programs: Record<number, Buffer> = Object.fromEntries(
-  VERSIONS.map((version) => [version, unhex(program(version))]),
-);
+const VERSIONS = [1, CURRENT_VERSION, CURRENT_VERSION + 1];
+/** In the order of their upgrades. */
+export const programs = VERSIONS.map((version) => unhex(program(version)));
 
 /** What the checker's model starts from. */
 export function describeGenesis() {
-  const modelled = [...senders.map(({ id }) => id), ...newcomers].map(accountKey);
+  const modelled = [...senders.map(({ id }) => id), ...newcomers, treasury].map(accountKey);
+  modelled.push(sponsoredNonceKey(sponsoredUser.id));
   const cursor = new Cursor(readFileSync(`${folder}/genesis.bin`));
   const [_magic, _header] = [cursor.take(4), cursor.bytes()];
   const pairs = [];

@@ -1,4 +1,4 @@
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import * as fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -37,6 +37,8 @@ export class Machine {
   plant?: string;
   /** Whether it runs with the lab's hooks, if it is a Kestrel. Those let its clock be set. */
   hasClock = true;
+  /** Whether its next start logs to a full pipe. */
+  isLogUnread = false;
   /** What its next start must be said to lack. */
   readonly lost: string[] = [];
   readonly settings: Record<string, unknown>;
@@ -116,7 +118,7 @@ export class Machine {
     record("start", { node, run, client, plant, lost: this.lost.splice(0) });
     this.isAway = this.hasNoWallets;
     this.isDoomed = false;
-    const log = fs.openSync(`${this.home}/node.log`, "a");
+    const log = this.isLogUnread ? this.openFullPipe() : fs.openSync(`${this.home}/node.log`, "a");
     const words = [this.role === "signer" ? "signer" : "run", "--config", this.config];
     const KESTREL_HOOKS = client === "kestrel" && this.hasClock ? "1" : "";
     // A plant rewrites a class, which the start cache would have loaded already.
@@ -169,6 +171,19 @@ export class Machine {
 
   remove(path: string): void {
     fs.rmSync(`${this.home}/${path}`, { recursive: true, force: true });
+  }
+
+  /** Whoever holds it counts as its reader, so a write blocks and does not fail. */
+  private openFullPipe(): number {
+    const path = `${this.home}/pipe`;
+    this.remove("pipe");
+    execFileSync("mkfifo", [path]);
+    const pipe = fs.openSync(path, "r+");
+    const filler = fs.openSync(path, fs.constants.O_WRONLY | fs.constants.O_NONBLOCK);
+    // It writes as much as fits.
+    fs.writeSync(filler, Buffer.alloc(2 ** 21));
+    fs.closeSync(filler);
+    return pipe;
   }
 
   private pathOf(part: Part): string {

@@ -17,6 +17,7 @@ import { furnishNetwork, machines, nodes } from "./network.js";
 import { ask } from "./requests.js";
 import { closeRecord, folder, options, record, recordFile, slots, stage } from "./run.js";
 import { fillGaps, keepSending, patientUsers } from "./traffic.js";
+import { keepTreasury } from "./treasurers.js";
 
 const COULD_NOT_RUN = 2;
 const RECOVERY_MILLIS = 120_000;
@@ -49,6 +50,7 @@ async function letBacklogClear(millis: number): Promise<void> {
 async function play(names: string[]): Promise<boolean> {
   if (!(await recover())) return false;
   keepSending();
+  keepTreasury();
   for (const name of names) {
     say(name);
     record("act", { name });

@@ -57,6 +57,9 @@ function anyCall(): Buffer {
 interface Oddities {
   period?: number;
   isForged?: boolean;
+  isSponsored?: boolean;
+  /** Its own signature is good, and that of the call within is not. */
+  holdsForgery?: boolean;
   tip?: number;
 }
 
@@ -65,13 +68,14 @@ export async function submit(
   user: User,
   nonce: number,
   action: Buffer,
-  { period, isForged, tip = 0 }: Oddities = {},
+  { period, isForged, isSponsored, holdsForgery, tip = 0 }: Oddities = {},
 ): Promise<void> {
   const era = period ? { period, birth: view.height, hash: view.chain[view.height] } : undefined;
   // A second attempt at one call differs from the first by its tip.
   tip += user.attempts.get(nonce)?.length ?? 0;
   const terms = { genesis: genesis.hash, nonce, tip, era, isForged };
   const encoded = signTransaction(user, action, terms);
+  isForged ||= holdsForgery;
   const [hash, lastBlock] = [hashOf(encoded), era && era.birth + era.period - 1];
   const attempt: Attempt = { hash, call: action, lastBlock, sentAt: now(), state: "sent" };
   if (!isForged && nonce >= user.finalNonce) append(user.attempts, nonce, attempt);
@@ -85,6 +89,7 @@ export async function submit(
     nonce,
     tip,
     isForged,
+    isSponsored,
     birth: era?.birth,
     lastBlock,
     isWatched,

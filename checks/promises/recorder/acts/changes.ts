@@ -21,8 +21,7 @@ import { submit, TOO_MUCH } from "../traffic.js";
 const ORDER_MILLIS = 60_000;
 const STAKE = 2n * 10n ** 15n;
 
-/** Of the program that is in force. */
-let version = 1;
+let upgrades = 0;
 
 function highestHead(): number {
   return Math.max(...nodes.map(({ head }) => head));
@@ -61,7 +60,7 @@ async function switchClient(node: Machine): Promise<void> {
 
 export const CHANGES: Record<string, Act> = {
   upgrade: withQuorum(async () => {
-    const code = programs[++version];
+    const code = programs[++upgrades];
     if (!code) return notStaged("there is no newer program");
     await approve(code);
     const at = highestHead() + 14;
@@ -73,7 +72,7 @@ export const CHANGES: Record<string, Act> = {
 
   // Each side is short of a quorum. The smaller enacts an upgrade, and is held back so that it loses.
   reorg: async () => {
-    const [side, code] = [victims(), programs[version + 1]];
+    const [side, code] = [victims(), programs[upgrades + 1]];
     if (!code) return notStaged("there is no newer program");
     side.push(plan.pick(seated().filter((node) => !side.includes(node))));
     await approve(code);

@@ -11,6 +11,7 @@ import { ROUTES } from "./routes.js";
 const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, ...ROUTES, chaos };
 const SHORT = [
   "calm",
+  "upgrade",
   "kill-one",
   "pause-long",
   "cut-one-way",
@@ -18,6 +19,7 @@ const SHORT = [
   "empty-chain",
   "old-data",
   "kill-all",
+  "crowd-in-a-stall",
   "upgrade",
 ];
 

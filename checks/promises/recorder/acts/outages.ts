@@ -1,14 +1,31 @@
 // Kills, pauses, cuts and wrong clocks.
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { until } from "../../common/time.js";
 import { view } from "../chain-view.js";
 import * as faults from "../faults.js";
 import { type Act, apart, bounce, cut, heal, oneWay, pause, start, stop } from "../faults.js";
 import { next, oneOfEach, overAThird, setClocks, victims, withQuorum } from "../faults.js";
-import { k1, k2, machines, nodes, o0, o1, others, pair, signer } from "../network.js";
+import { users } from "../genesis.js";
+import {
+  connected,
+  k0,
+  k1,
+  k2,
+  machines,
+  nodes,
+  o0,
+  o1,
+  others,
+  pair,
+  signer,
+} from "../network.js";
 import { plan, SLOT_MILLIS, slots } from "../run.js";
+import { busyUser, payment, submit } from "../traffic.js";
 
 const HOUR_MILLIS = 3_600_000;
+/** Over the backlog from which both clients say that the network is busy (spec/policy/pool.md). */
+const CROWD = 8192;
 
 export const OUTAGES: Record<string, Act> = {
   "kill-one": withQuorum(async () => {
@@ -27,6 +44,28 @@ export const OUTAGES: Record<string, Act> = {
   "kill-over-a-third": async () => {
     await stop(overAThird());
     await slots(8);
+  },
+
+  // Each sender keeps to one node, so that its payments are ready there and count as a backlog.
+  "crowd-in-a-stall": async () => {
+    await stop(overAThird());
+    const doors = connected();
+    for (let left = CROWD; left > 0; left--) {
+      const user = busyUser();
+      submit(doors[users.indexOf(user) % doors.length], user, user.nonce++, payment());
+      if (left % 8 === 0) await sleep(10);
+    }
+    await slots(3);
+  },
+
+  // Finality needs them, and they must then end when told to.
+  "logs-that-nobody-reads": async () => {
+    const list = [k0, k1, k2, o0, signer];
+    await bounce(list, () => list.forEach((machine) => (machine.isLogUnread = true)));
+    await faults.answering(list.filter((machine) => machine !== signer));
+    await withQuorum(() => slots(35), 312)();
+    await stop(list, "SIGTERM");
+    list.forEach((machine) => (machine.isLogUnread = false));
   },
 
   "kill-all": async () => {
