@@ -42,6 +42,8 @@ function chainLies(runs: Runs): Lie[] {
   const old = hashIn(finals[0]);
   const isAccount = ({ params, result }: Line) => params[0].length > 150 && result.length === 162;
   const isIntact = (line: Line) => runs.of(line).lost.length === 0;
+  // The record lacks the bodies of its last blocks, so it cannot judge the last reads of a head.
+  const isSettled = ({ time }: Line) => time < runs.lines.at(-1)!.time - 10_000;
   const [join] = runs.linesOf("joined");
   const joined = finals.find(({ result }) => Number(result.number) === join?.number);
   const isLongAfterJoin = (line: Line) =>
@@ -117,7 +119,7 @@ function chainLies(runs: Runs): Lie[] {
     {
       promise: 26,
       name: "a balance that no head had",
-      fits: answerTo("state_getStorage", (line) => !line.params[1] && isAccount(line)),
+      fits: answerTo("state_getStorage", (it) => !it.params[1] && isAccount(it) && isSettled(it)),
       tell: saying(flipped),
     },
     {
