@@ -56,3 +56,15 @@ and with only 30 s between cuts the queue never drained.
 At `a18ac70`, `bin/lab sim --runs 33400` with seeds 136, 137 and 138 made 100,200 fresh runs. None broke a promise of safety, and in none did finality fail to resume.
 In six, it came back later than the ten slots allowed after wrong clocks are set right, by 3% to 68%: runs 15635 and 28001 of seed 137, and 4016, 7494, 10758 and 11156 of seed 138.
 [Two causes](../decisions/testing/liars-in-the-simulator.md) have since been mended, and [later rounds](../../docs/results/simulation.md) kept the bound. [The journal](../decisions/signing/parted-clocks.md) has the halts that were mended before these runs.
+
+## `bd261ae3` beside `25bae47e`
+
+| | Must | Aim | `bd261ae3` | `25bae47e` |
+|---|---|---|---|---|
+| p99 with 30% killed, until a minute after they are back | 8.5 s | 7.5 s | **7.0, 6.9, 7.0 s** | 8.0, 8.3 s |
+| p99 when every wallet's node is killed for 5 s | 18 s | 14 s | **19.4, 14.9, 19.5 s**, a miss | 28.7, 28.9 s |
+| Kestrel's start to voting after a minute down, with spare cores | 6 s | 4 s | **9.9, 10.3, 10.2 s**, a miss | 5.9, 5.7 s |
+| The same on half a core | 18 s | 10 s | **35.1, 36.5, 36.5 s**, a miss | 50.9, 49.1 s |
+
+Each run shown passed the history checker, and lost nothing. The seeds were 1, 2 and 3. Seed 1 of `25bae47e` has no figures: its host was short of CPU, and it passed our time limit.
+The commits ran alternately. The first block after the wallets' nodes restarted had been empty at `25bae47e`.

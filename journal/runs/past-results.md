@@ -181,3 +181,38 @@ void, because the offline validators were due back just as the load ended, and s
 
 Seeds 30001 to 30011, of 1,000 runs each and two of them with pairs, had four violations. Three were of time: 30001/-181, 30004/201 and 30004/903.
 Run 30008/552 read as "what a node refuses is not signed". Its trace shows that the two blocks were built before the bug struck, and only finalized late, so the check names the wrong promise.
+
+## Pairs, before and after
+
+An earlier batch, and then a reader who chose bugs with the rules in hand, did break it. [Those faults](past-results.md#what-was-found-on-the-way) are mended.
+**We miss the goal of 100,000 clean simulated runs:** [9 of the latest 97,793 failed](../../docs/results/pairs.md#simulated), over ten commits. One, a false alarm, is open. None was conflicting finality.
+
+| Fault | Scenario, and slots of load | At `c016f4d` | Must | Aim | Now |
+|---|---|---|---|---|---|
+| Every Ordo exits | `pairs-crash`, 84 | 6.6 | 9 | 7.5 | 6.5, 6.5, 6.5 |
+| Every Ordo crashes at each restart | | 6.6 | 9 | 7.5 | 6.6, 6.6, 6.6 |
+| Every Ordo hangs | | 24 | 20 | 13 | 8.0, 6.4, 6.4 |
+| Every Kestrel exits | | 7.7 | 9 | 7.5 | 7.2, **8.3**, 7.2 |
+| Every Kestrel crashes at each restart | | 7.5 | 9 | 7.5 | 7.5, 7.5, **8.2** |
+| Every Kestrel hangs | | 20 | 20 | 13 | 7.2, 7.1, 8.1 |
+| Two disputed transactions a slot, Ordo wrong | `pairs-disagree`, 72 | 12 | 15 | 9.5 | 9.1, 9.2, 8.9 |
+| The same, Kestrel wrong | | 22 | 15 | 9.5 | **10.7**, 8.8, 8.4 |
+| Twenty a slot from changing senders, Ordo wrong | `pairs-disagree-many`, 72 | nothing paid | 20 | 10 | 9.1, 9.8, **11.0** |
+| The same, Kestrel wrong | | | 20 | 10 | 9.4, 8.7, 9.6 |
+| One node of each failover pair falls silent | `pairs-failover`, 27 | | one duty missed | | 6.4, 6.5, 6.4, with no block missed and every vote on time |
+| None | `pairs-network`, 24 | | | | 6.89, 6.91, 6.97 |
+| None, and no pairs, on the same VMs | `without-pairs-network`, 24 | | | | 6.77, 6.82, 6.83 |
+| So pairs add | | 0.4 to 0.6 | 0.5 | 0.1 | **0.12**, 0.09, **0.14** |
+
+The first five rows have two pairs that are both needed for a quorum, and give the p99 of 12 payments a second. Before is `eb5758e0`, and after is `c5e0652c`, or for the refusals a commit just before it.
+
+| Bug | Before | After |
+|---|---|---|
+| None | 2.09 s | |
+| It asks for 20,000 signatures in each sixth of a slot | 5.57 s, and 2 slots lost | 2.09 s, and none |
+| It asks for 1,400, which is within its share | | 2.11 s |
+| It refuses one in eight of the wishes that it should consent to | 2.15 s, and no slot lost | |
+| It refuses one wish in eight, and bans the block (46 slots) | | 2.16 s, and no slot lost |
+| It finds every draft early, while single nodes keep finality going | No alarm in 21 slots | An alarm 0.4 s into the first slot that it cost |
+
+An earlier bug that refused one wish in eight cost 2 slots of 15. We could not reproduce that, and did not try the same bug in Ordo.

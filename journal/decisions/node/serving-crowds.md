@@ -35,3 +35,17 @@ The collector paused 12 times beside the indexers, for 4 to 15 ms. That is 0.4% 
 
 **Not tested.** The indexers are served in about 5% of the time, so the p99 is probably decided by five bursts. We suspect that the compiler takes cores during the first of them, since its inlining limits changed after `25bae47e`.
 The next step is to time both versions in turns for the full 60 s, and the new one with the JVM's own limits too.
+
+## `68f30bc3` beside `25bae47e`
+
+The two versions ran alternately, three times each, on a fresh VM of 32 AMD EPYC cores, beside one other benchmark.
+
+| | `25bae47e` | `68f30bc3` | Must | Aim |
+|---|---|---|---|---|
+| Others' reads beside the indexers, p99, ms | 26, 27, 18 | **34, 34, 36** | 20 | 5 |
+| An indexer has the block and its events, p99, ms | 564, 550, 430 | 479, 446, 434 | | |
+| Reads' p99 at 200,000 a second, ms | 133, 13, 20 | 54, 73, 9 | | |
+| Reads answered of 400,000 a second, in thousands | 347, 399, 397 | 279, 356, 329 | 200 | 400 |
+| Peak memory, GB | 1.4, 1.2, 1.3 | 1.2, 1.2, 1.4 | | |
+
+**The first row misses its requirement, and it and the fourth are worse than they were.** We do not know why. Two single runs of later commits, on another VM, had 7.8 and 14.5 ms in the first row. The old version did not run beside them, so they show no mend.
