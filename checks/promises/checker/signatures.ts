@@ -9,7 +9,7 @@ import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
 import type { Run } from "./runs.js";
 
-const MAX_TRANSACTIONS = 2000;
+const MAX_TRANSACTIONS: Record<string, number> = { full: 2000, fast: 2400 };
 /** A log is held to the signatures of this long before it was read. */
 const AUDITED_MILLIS = 60_000;
 /** What is heard this soon after a start may have been signed before it. */
@@ -82,7 +82,7 @@ export class Signatures {
       !!members?.includes(author) &&
       slot > blocks.get(block.parent)!.slot &&
       !!body &&
-      body.length <= MAX_TRANSACTIONS;
+      body.length <= MAX_TRANSACTIONS[runs.setup.options.preset];
     verdicts.hold(6, isWellFormed, "bad-finalized-block", undefined, () => `#${block.number}`);
   }
 
