@@ -17,6 +17,7 @@ import { KeeperList } from "../src/pool/keepers.js";
 import { methods } from "../src/rpc/methods.js";
 import { Lacking } from "../src/rpc/waits.js";
 import { finish } from "../src/steps.js";
+import { pageNumberOf, type Pages } from "../src/core/trie/pages.js";
 import { Trie } from "../src/core/trie/trie.js";
 import { member, Testnet } from "./testnet.js";
 
@@ -77,8 +78,8 @@ async function start(context: TestContext) {
   function entriesOf(headers: Header[]): Set<string> {
     const found = new Set<string>();
     for (const { root, address, entries } of headers.map((it) => store.state(it))) {
-      const page = (number: number) => (found.add(pageKey(number)), entries.page(number));
-      const state = new Trie(root, address, { ...entries, page });
+      const find: Pages["find"] = (at, place) => (found.add(pageKey(pageNumberOf(at))), entries.find(at, place));
+      const state = new Trie(root, address, { ...entries, find });
       for (const key of state.keys(Buffer.of())) state.get(key);
     }
     assert.ok([...found].every((key) => store.database.get(key)));

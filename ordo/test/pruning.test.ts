@@ -12,6 +12,7 @@ import { EMPTY } from "../src/core/codec/scale.js";
 import { readConfig } from "../src/node/config.js";
 import { finish, type Share } from "../src/steps.js";
 import { cellsOf, Edit, type Writes } from "../src/core/trie/edit.js";
+import { pageNumberOf, type Pages } from "../src/core/trie/pages.js";
 import { Trie } from "../src/core/trie/trie.js";
 import { Thread } from "../src/threads/thread.js";
 import { Random } from "./random.js";
@@ -89,8 +90,8 @@ async function start(context: TestContext, seed: number) {
     for (const [header, { pairs }] of blocks) {
       if (header.number < store.finalized.number - KEPT_BLOCKS) continue;
       const { root, address, entries } = store.state(header);
-      const page = (number: number) => (used.add(pageKey(number)), entries.page(number));
-      const state = new Trie(root, address, { ...entries, page });
+      const find: Pages["find"] = (at, place) => (used.add(pageKey(pageNumberOf(at))), entries.find(at, place));
+      const state = new Trie(root, address, { ...entries, find });
       for (const key of state.keys(EMPTY)) state.get(key);
       for (const [key, value] of pairs)
         assert.deepEqual(state.get(Buffer.from(key, "hex")), value, `seed ${seed}`);

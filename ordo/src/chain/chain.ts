@@ -26,8 +26,6 @@ import type { ChainStore } from "./store.js";
 
 export type { Validation } from "../core/execution/validation.js";
 
-/** Of 2 KiB each. A block of 2,000 payments adds about 1,300. */
-const [EXECUTING_PAGES, VALIDATING_PAGES] = [2 ** 16, 2 ** 14];
 /** The node's own thread and the executing one need a core each. */
 const VALIDATING_THREADS = availableParallelism() >= 4 ? 2 : 1;
 
@@ -74,12 +72,11 @@ export class Chain {
     const listed = substitutes.map(({ from, replaces, code }) => {
       return { from, replaces, code: toHex(code) };
     });
-    const thread = (cachedPages: number, isHumble: boolean) =>
+    const { cachedPages } = store.states;
+    const thread = (isHumble: boolean) =>
       new Thread(store, { substitutes: listed, givesReceipts, cachedPages, isHumble });
-    this.executing = thread(EXECUTING_PAGES, false);
-    this.validating = Array.from({ length: VALIDATING_THREADS }, () =>
-      thread(VALIDATING_PAGES, true),
-    );
+    this.executing = thread(false);
+    this.validating = Array.from({ length: VALIDATING_THREADS }, () => thread(true));
   }
 
   /** X2.2, for a valid block. */

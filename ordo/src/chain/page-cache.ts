@@ -1,40 +1,36 @@
-/** Reading the entries of stored states. Each thread does so by itself, since none ever changes. */
+/** Reading the entries of stored states. Any thread can, since none ever changes. */
 
-import { EMPTY, toHex } from "../core/codec/scale.js";
+import { toHex } from "../core/codec/scale.js";
 import { Recent } from "../core/recent.js";
 import { digest, fromBinary, type Binary } from "../core/trie/node.js";
-import { isIntact, PAGE_BYTES } from "../core/trie/pages.js";
+import { findIn, isIntact, PAGE_BYTES, pageNumberOf } from "../core/trie/pages.js";
 import type { Entries } from "../core/trie/trie.js";
+import { SharedPages } from "./shared-pages.js";
 
 const CACHE_BYTES = 2 ** 24;
 
 export const PAGES = "page/";
 export const pageKey = (number: number) => PAGES + number.toString(16).padStart(10, "0");
 
-type Load = (number: number) => Buffer;
-
 export class PageCache {
-  /** A page has the place that its number ends in, so new ones push out the oldest. */
-  private readonly numbers: Float64Array;
-  private readonly pages: Buffer[];
+  private readonly shared: SharedPages;
   /** Oversized pages by their numbers, and entries by their hashes. */
   private readonly others = new Recent<Buffer, number | Binary>(
     CACHE_BYTES,
     (it) => 250 + it.length,
   );
 
-  /** `places` is a power of two. All threads take the numbers of new pages from `lastPage`. */
+  /** All threads take the numbers of new pages from `lastPage`. */
   constructor(
-    places: number,
+    memory: SharedArrayBuffer,
     private readonly lastPage: BigInt64Array,
     private readonly get: (key: Binary) => Buffer | undefined,
   ) {
-    this.numbers = new Float64Array(places);
-    this.pages = Array<Buffer>(places).fill(EMPTY);
+    this.shared = new SharedPages(memory);
   }
 
   add(pages: Map<number, Buffer>): void {
-    for (const [number, page] of pages) this.obtain(number, () => page);
+    for (const [number, page] of pages) this.keep(number, page);
   }
 
   entries(lacking: (what: string) => never): Entries {
@@ -43,23 +39,24 @@ export class PageCache {
       if (entry && digest(entry) === hash) return entry;
       return lacking(`the trie entry ${toHex(fromBinary(hash))}`);
     };
-    const readPage: Load = (number) => {
+    const readPage = (number: number) => {
       const page = this.get(pageKey(number));
-      return page && isIntact(page, number) ? page : lacking(pageKey(number));
+      return page && isIntact(page, number) ? this.keep(number, page) : lacking(pageKey(number));
     };
     return {
-      page: (number) => this.obtain(number, readPage),
+      find: (address, place) => {
+        if (this.shared.find(address, place)) return;
+        const number = pageNumberOf(address);
+        findIn(this.others.obtain(number, () => undefined) ?? readPage(number), address, place);
+      },
       newPage: () => Number(Atomics.add(this.lastPage, 0, 1n)) + 1,
       byHash: (hash) => this.others.obtain(hash, () => readEntry(hash)),
     };
   }
 
-  private obtain(number: number, load: Load): Buffer {
-    const place = number & (this.pages.length - 1);
-    if (this.numbers[place] === number) return this.pages[place];
-    const page = this.others.obtain(number, () => undefined) ?? load(number);
-    if (page.length > PAGE_BYTES) return this.others.obtain(number, () => page);
-    this.numbers[place] = number;
-    return (this.pages[place] = page);
+  private keep(number: number, page: Buffer): Buffer {
+    if (page.length > PAGE_BYTES) this.others.obtain(number, () => page);
+    else this.shared.add(number, page);
+    return page;
   }
 }

@@ -10,6 +10,7 @@ import { inSlices, type Share, type Steps } from "../steps.js";
 import { Marks } from "../core/trie/marks.js";
 import { pageNumberOf } from "../core/trie/pages.js";
 import { Thread } from "../threads/thread.js";
+import { memoryForPages } from "./shared-pages.js";
 import { orDropped, pageKey, PAGES, STATES, type Stored } from "./states.js";
 import type { ChainStore } from "./store.js";
 
@@ -19,8 +20,9 @@ const KEYS_AT_ONCE = 1000;
 /** A stop must wait for so many pages. */
 const COMPACTED_AT_ONCE = 2 ** 15;
 
-/** The marking thread reads each page about once. */
-const MARKING = { substitutes: [], givesReceipts: false, cachedPages: 2 ** 12, isHumble: true };
+/** The marking thread reads each page about once, so it leaves the other threads' cache alone. */
+const MARKING_PAGES = 2 ** 12;
+const MARKING = { substitutes: [], givesReceipts: false, isHumble: true };
 /** A stop must wait for so many slices of it. */
 const SLICES_AT_ONCE = 8;
 
@@ -59,7 +61,7 @@ export class Pruning {
 
     // A state that is not in the list adds only later pages to those of one that is.
     const lastPage = pageNumberOf(oldest.address);
-    const thread = new Thread(this.store, MARKING);
+    const thread = new Thread(this.store, { ...MARKING, cachedPages: memoryForPages(MARKING_PAGES) });
     const marks = await this.mark(thread, lastPage, oldest, held).finally(() => thread.stop());
     if (this.isStopped) return;
     await this.sweep(marks, pageKey(lastPage));

@@ -12,10 +12,12 @@ import { NO_ADDRESS, type Address } from "../core/trie/node.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
 import type { Database } from "./database.js";
 import { PageCache, pageKey, PAGES } from "./page-cache.js";
+import { memoryForPages } from "./shared-pages.js";
 
 export { pageKey, PAGES };
 
-const CACHED_PAGES = 2 ** 14;
+/** Of 2 KiB each. A block of 2,000 payments adds about 1,300. */
+const CACHED_PAGES = 2 ** 16;
 const LAST_PAGE = "last-page";
 const OLDEST = "oldest-state";
 /** A folder that lacks it is an archive, as all were in earlier releases. */
@@ -47,7 +49,8 @@ export function orDropped(error: unknown): undefined {
 export class States {
   /** Holds the number of the last page, for all threads. */
   readonly counter = new BigInt64Array(new SharedArrayBuffer(8));
-  private readonly cache = new PageCache(CACHED_PAGES, this.counter, (it) => this.database.get(it));
+  readonly cachedPages = memoryForPages(CACHED_PAGES);
+  private readonly cache = new PageCache(this.cachedPages, this.counter, (it) => this.database.get(it));
   private readonly newest = new Map<number, Update["pages"]>();
   private readonly tries = new Recent<Trie>(16);
   /** The blocks above F that this process was the first to store. The others wait to be pruned. */

@@ -13,7 +13,7 @@ export interface Setup {
   queued: Int32Array;
   /** As `readSubstitutes` takes them, with the code in hex. */
   substitutes: unknown[];
-  cachedPages: number;
+  cachedPages: SharedArrayBuffer;
   /** It gives way to the node's other threads. */
   isHumble: boolean;
   /** A node needs only what they add up to. */

@@ -27,12 +27,15 @@ if (setup.isHumble && process.platform === "linux") {
   setPriority(Math.min(getPriority() + HUMBLE_PRIORITY, 19));
 }
 const level = await openForReading(setup.folder);
-let unwritten = new Map<number, Update["pages"]>();
+/** They are nearly always found in the cache, so they are unpacked only at need. */
+let unwritten = new Map<number, Packed | Update["pages"]>();
 
 function get(key: Binary): Buffer | undefined {
-  for (const pages of key.startsWith(PAGES) ? unwritten.values() : []) {
-    const page = pages.get(parseInt(key.slice(PAGES.length), 16));
-    if (page) return page;
+  const number = key.startsWith(PAGES) ? parseInt(key.slice(PAGES.length), 16) : 0;
+  for (let [first, pages] of unwritten) {
+    if (number < first) continue;
+    if (!(pages instanceof Map)) unwritten.set(first, (pages = unpack(pages)));
+    if (pages.has(number)) return pages.get(number);
   }
   try {
     return level.getSync(fromBinary(key));
@@ -64,8 +67,7 @@ function answer(request: Request): Reply {
   const earlier = unwritten;
   unwritten = new Map();
   for (const [first, packed] of request.unwritten) {
-    unwritten.set(first, packed ? unpack(packed) : earlier.get(first)!);
-    if (packed) cache.add(unwritten.get(first)!);
+    unwritten.set(first, packed ?? earlier.get(first)!);
   }
   try {
     const output = Reflect.apply(jobs[request.job as keyof Jobs], jobs, request.input);

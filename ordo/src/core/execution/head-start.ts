@@ -8,6 +8,7 @@ import type { Overlay } from "../sandbox/overlay.js";
 import { finish, type Steps } from "../steps.js";
 import { cellOf, Edit, type Update } from "../trie/edit.js";
 import type { Cell } from "../trie/node.js";
+import { findIn, pageNumberOf, type Pages } from "../trie/pages.js";
 import { Trie } from "../trie/trie.js";
 import { isAsBefore } from "./recordings.js";
 
@@ -33,8 +34,12 @@ export class HeadStart {
     if (wrong.length > FEW_CORRECTIONS + changes.length / 2) return undefined;
 
     const { root, address, pages } = this.update;
-    const page = (number: number) => pages.get(number) ?? parent.entries.page(number);
-    const base = new Trie(root, address, { ...parent.entries, page }, true);
+    const find: Pages["find"] = (address, place) => {
+      const page = pages.get(pageNumberOf(address));
+      if (page) findIn(page, address, place);
+      else parent.entries.find(address, place);
+    };
+    const base = new Trie(root, address, { ...parent.entries, find }, true);
     const corrections = wrong.map((cell) => cellOf(base, cell.key, state.get(cell)));
     const update = yield* new Edit(base).applying(corrections);
     return { ...update, baseAddress: parent.address, pages: new Map([...pages, ...update.pages]) };

@@ -6,7 +6,8 @@
 
 import { crc32 } from "node:zlib";
 import { read24, write24 } from "../bytes.js";
-import { Node, type Address } from "./node.js";
+import { EMPTY } from "../codec/scale.js";
+import { ADDRESS_BYTES, Node, type Address } from "./node.js";
 
 /** An entry that is larger has a page to itself. */
 export const PAGE_BYTES = 2048;
@@ -17,26 +18,39 @@ const CHECKSUM_BYTES = 4;
 /** Pages are cut from slabs, which grow to this as a block adds more. */
 const MAX_SLAB_BYTES = 2 ** 18;
 
+/** An entry is found with what follows it, of which a branch with a value has most. */
+export const MOST_FOLLOWING_BYTES = 17 * ADDRESS_BYTES;
+
+/** Bytes that never change, and where in them an entry's length begins. */
+export type Place = { source: Buffer; at: number };
+
 export interface Pages {
-  page(number: number): Buffer;
+  find(address: Address, place: Place): void;
   /** A number above 0 that no page has. */
   newPage(): number;
 }
 
 export const pageNumberOf = (address: Address) => Math.floor(address / OFFSETS);
-const pageOf = (pages: Pages, address: Address) => pages.page(pageNumberOf(address));
-const startOf = (address: Address) => (address & (OFFSETS - 1)) + LENGTH_BYTES;
-const endOf = (page: Buffer, start: number) => start + read24(page, start - LENGTH_BYTES);
+export const offsetOf = (address: Address) => address & (OFFSETS - 1);
+export const endOfEntry = (source: Uint8Array, at: number) => at + LENGTH_BYTES + read24(source, at);
+
+export function findIn(page: Buffer, address: Address, place: Place): void {
+  place.source = page;
+  place.at = offsetOf(address);
+}
+
+const found: Place = { source: EMPTY, at: 0 };
 
 export function nodeAt(pages: Pages, address: Address, above?: Node): Node {
-  const page = pageOf(pages, address);
-  const start = startOf(address);
-  return new Node(page, start, endOf(page, start), address, above);
+  pages.find(address, found);
+  const { source, at } = found;
+  return new Node(source, at + LENGTH_BYTES, endOfEntry(source, at), address, above);
 }
 
 export function entryAt(pages: Pages, address: Address): Buffer {
-  const page = pageOf(pages, address);
-  return page.subarray(startOf(address), endOf(page, startOf(address)));
+  pages.find(address, found);
+  const { source, at } = found;
+  return source.subarray(at + LENGTH_BYTES, endOfEntry(source, at));
 }
 
 const checksumOf = (page: Buffer, number: number) =>

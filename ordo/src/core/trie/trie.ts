@@ -6,7 +6,7 @@ import { hashOf } from "../crypto.js";
 import { countShared, nibbleAt, nibblesOf, type Nibbles } from "./nibbles.js";
 import { countBits, ensureCanonical, fromBinary, HASH_BYTES, layout, NO_ADDRESS } from "./node.js";
 import { Node, toBinary, type Address, type Binary } from "./node.js";
-import { entryAt, nodeAt, type Pages } from "./pages.js";
+import { entryAt, findIn, nodeAt, pageNumberOf, type Pages, type Place } from "./pages.js";
 
 export const EMPTY_ROOT = hashOf(Buffer.of(0));
 
@@ -22,7 +22,7 @@ export function entriesInMemory(byHash = new Map<Binary, Buffer>()) {
   let lastPage = 0;
   return {
     pages,
-    page: (number: number) => pages.get(number)!,
+    find: (address: Address, place: Place) => findIn(pages.get(pageNumberOf(address))!, address, place),
     newPage: () => ++lastPage,
     byHash: (hash: Binary) => byHash.get(hash),
   };
@@ -79,7 +79,7 @@ export class Trie {
     return child;
   }
 
-  /** A view of the page that holds it. */
+  /** A view, which keeps some kilobytes beside it. */
   value(holder: Node): Buffer {
     if (!holder.isHashed) return holder.source.subarray(holder.valueAt, holder.childrenAt);
     const address = holder.valueAddress;
