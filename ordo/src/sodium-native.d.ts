@@ -3,7 +3,6 @@ declare module "sodium-native" {
   /** Writes to its first argument. */
   export type Operation = (result: Uint8Array, ...operands: Uint8Array[]) => void;
   const sodium: {
-    crypto_generichash: Operation;
     crypto_hash_sha512: Operation;
     crypto_core_ed25519_add: Operation;
     crypto_core_ed25519_sub: Operation;
@@ -15,4 +14,12 @@ declare module "sodium-native" {
     crypto_sign_verify_detached(signature: Buffer, message: Buffer, key: Buffer): boolean;
   };
   export default sodium;
+}
+
+declare module "sodium-native/binding.js" {
+  type Range = [memory: ArrayBufferLike, offset: number, length: number];
+  const binding: {
+    crypto_generichash(...outputInputAndKey: [...Range, ...Range, ...Range]): number;
+  };
+  export default binding;
 }

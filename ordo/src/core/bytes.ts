@@ -3,10 +3,6 @@
 /** A loop is quicker than a view and a native copy up to this. */
 const SHORT_BYTES = 100;
 
-function viewOf(source: Uint8Array, start: number, length: number): Uint8Array {
-  return new Uint8Array(source.buffer, source.byteOffset + start, length);
-}
-
 /** Returns where the copy ends. */
 export function copyBytes(
   source: Uint8Array,
@@ -15,11 +11,12 @@ export function copyBytes(
   target: Uint8Array,
   at: number,
 ): number {
-  const length = end - start;
-  if (length === source.length) target.set(source, at);
-  else if (length > SHORT_BYTES) target.set(viewOf(source, start, length), at);
-  else for (let index = 0; index < length; index++) target[at + index] = source[start + index];
-  return at + length;
+  if (end - start <= SHORT_BYTES) {
+    while (start < end) target[at++] = source[start++];
+    return at;
+  }
+  target.set(new Uint8Array(source.buffer, source.byteOffset + start, end - start), at);
+  return at + end - start;
 }
 
 export function copyOf(source: Uint8Array): Buffer {

@@ -4,12 +4,17 @@ import { createHash } from "node:crypto";
 import { sr25519Verify, waitReady } from "@polkadot/wasm-crypto";
 import secp256k1 from "secp256k1/bindings.js";
 import sodium, { type Operation } from "sodium-native";
+import binding from "sodium-native/binding.js";
 import { fromHex, toHex, type Hex } from "./codec/scale.js";
-import { hashShort, MAX_SHORT_BYTES } from "./short-hash.js";
 
 if (!(await waitReady())) throw new Error("cannot load the sr25519 library");
 
-/** Returns where the digest ends. */
+const NO_KEY = new ArrayBuffer(0);
+
+/**
+ * Returns where the digest ends. The binding checks ranges itself, and the library's wrapper would
+ * double the time of a short hash.
+ */
 export function hashInto(
   target: Uint8Array,
   at: number,
@@ -18,8 +23,13 @@ export function hashInto(
   start: number,
   end: number,
 ): number {
-  if (end - start <= MAX_SHORT_BYTES) return hashShort(target, at, length, source, start, end);
-  sodium.crypto_generichash(target.subarray(at, at + length), source.subarray(start, end));
+  // prettier-ignore
+  const status = binding.crypto_generichash(
+    target.buffer, target.byteOffset + at, length,
+    source.buffer, source.byteOffset + start, end - start,
+    NO_KEY, 0, 0,
+  );
+  if (status !== 0) throw new Error("libsodium cannot make that hash");
   return at + length;
 }
 
