@@ -1,7 +1,7 @@
 /** For a few bytes, the checks and native calls of `Buffer` cost several times the work. */
 
 /** A loop is quicker than a view and a native copy up to this. */
-const SHORT_BYTES = 100;
+const SHORT_BYTES = 80;
 
 /** Returns where the copy ends. */
 export function copyBytes(
@@ -31,8 +31,12 @@ export function compareBytes(a: Uint8Array, b: Uint8Array): number {
   return a.length - b.length;
 }
 
-export const isSame = (a: Uint8Array, b: Uint8Array) =>
-  a.length === b.length && compareBytes(a, b) === 0;
+/** From the end, since keys that differ mostly begin alike. */
+export function isSame(a: Uint8Array, b: Uint8Array): boolean {
+  if (a.length !== b.length) return false;
+  for (let at = a.length - 1; at >= 0; at--) if (a[at] !== b[at]) return false;
+  return true;
+}
 
 /** Little-endian. */
 export const read24 = (bytes: Uint8Array, at: number) =>

@@ -66,7 +66,7 @@ function payToWrite(machine: Machine, cell: Cell, value: Buffer | null): void {
 
 export const HOST_FUNCTIONS: HostFunctions = {
   ext_allocator_malloc_version_1(machine, size: number) {
-    machine.charge(50);
+    machine.chargeUntested(50);
     return machine.allocate(size >>> 0);
   },
 

@@ -10,6 +10,8 @@ import { MAX_KEY_BYTES, type Overlay } from "./overlay.js";
 const MAX_PAGES = 256;
 const FIRST_PAGE_FUEL = 8000;
 const ADDED_PAGE_FUEL = 32_000;
+/** A call that has run out may go on for so much more before it aborts. It then does nothing that shows (P8). */
+const MAX_OWED_FUEL = 2 ** 18;
 
 /** C2 */
 export interface HostCall {
@@ -58,7 +60,11 @@ export class Machine {
   private bytes: Buffer;
   private buffer: ArrayBuffer;
   private readonly firstFuel: number;
+  /** The memory's first bytes, as far as data segments reach. */
+  private readonly image: Buffer;
   private call!: Call;
+  /** What the host has charged, and the instance's counter does not show yet. */
+  private owedFuel = 0;
   private tracedArguments: Hex[] = [];
   top: number;
 
@@ -71,6 +77,9 @@ export class Machine {
     this.bytes = Buffer.from((this.buffer = this.memory.buffer));
     this.firstFuel =
       5000 + FIRST_PAGE_FUEL * module.pages + byteLength(module.data.map(({ bytes }) => bytes));
+    const reach = module.data.reduce((most, it) => Math.max(most, it.offset + it.bytes.length), 0);
+    this.image = Buffer.alloc(reach);
+    for (const { offset, bytes } of module.data) this.image.set(bytes, offset);
     this.top = module.heapBase!;
     const hosts = [...module.imports, ...module.stubs.values()];
     const env = {
@@ -86,7 +95,7 @@ export class Machine {
   }
 
   get fuelUsed(): number {
-    return this.call.fuel - this.controls.fuelLeft();
+    return this.call.fuel - this.controls.fuelLeft() + this.owedFuel;
   }
 
   /** A memory cannot shrink, but all else can be put back, so that the instance is as new. */
@@ -95,8 +104,8 @@ export class Machine {
   }
 
   reset(): void {
-    this.bytes.fill(0);
-    for (const { offset, bytes } of this.module.data) this.bytes.set(bytes, offset);
+    this.bytes.set(this.image);
+    Uint8Array.prototype.fill.call(this.bytes, 0, this.image.length);
     this.controls.reset();
     this.top = this.module.heapBase!;
   }
@@ -106,6 +115,7 @@ export class Machine {
     this.call = call;
     this.reset();
     this.controls.setFuelLeft(call.fuel);
+    this.owedFuel = 0;
     this.charge(this.firstFuel + call.input.length);
     const output = this.span(this.controls[entry](this.place(call.input), call.input.length));
     this.charge(20 * output.length);
@@ -123,9 +133,17 @@ export class Machine {
   }
 
   charge(fuel: number): void {
-    const left = this.controls.fuelLeft() - fuel;
+    const left = this.controls.fuelLeft() - (this.owedFuel += fuel);
     if (left < 0) throw new Abort();
+    if (this.owedFuel < MAX_OWED_FUEL) return;
     this.controls.setFuelLeft(left);
+    this.owedFuel = 0;
+  }
+
+  /** For a charge before nothing that outlasts an abort. A later one will find that the fuel has run out. */
+  chargeUntested(fuel: number): void {
+    if (this.call.trace || this.owedFuel >= MAX_OWED_FUEL) this.charge(fuel);
+    else this.owedFuel += fuel;
   }
 
   /** A view of an argument, good until memory next grows. */
@@ -149,7 +167,7 @@ export class Machine {
   }
 
   allocate(length: number): number {
-    const address = Math.ceil(this.top / 8) * 8;
+    const address = (this.top + 7) & ~7;
     this.top = address + length;
     const lacking = this.top - this.bytes.length;
     if (lacking > 0) this.grow(Math.ceil(lacking / PAGE_BYTES));

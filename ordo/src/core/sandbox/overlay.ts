@@ -1,7 +1,7 @@
 /** What a program sees of the state: its parent's, under the writes made so far (H2, H3, H5). */
 
 import btree from "sorted-btree";
-import { compareBytes, copyOf } from "../bytes.js";
+import { compareBytes, copyOf, isSame } from "../bytes.js";
 import { countBits, toBinary, type Binary, type Cell, type Node } from "../trie/node.js";
 import { Trie } from "../trie/trie.js";
 
@@ -30,12 +30,21 @@ export class Overlay {
   /** The newcomers that are set, in order, once a program has often asked for a next key. */
   private present?: btree.default<Buffer>;
   private searchedKeys = 0;
+  /** A payment uses each of its keys about three times. */
+  private readonly recent = new Array<Cell | undefined>(32).fill(undefined);
 
   constructor({ root, address, entries }: Trie) {
     this.parent = new Trie(root, address, entries, true);
   }
 
   cell(key: Uint8Array): Cell {
+    const place = (key[key.length - 1] ^ key.length) & (this.recent.length - 1);
+    const recent = this.recent[place];
+    if (recent && isSame(recent.key, key)) return recent;
+    return (this.recent[place] = this.cellInTrie(key));
+  }
+
+  private cellInTrie(key: Uint8Array): Cell {
     const last = this.parent.lastOnPath(key);
     if (last?.holds(key)) {
       return (last.cell ??= { key: copyOf(key), last, isOld: true, value: undefined });

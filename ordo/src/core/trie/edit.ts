@@ -76,13 +76,28 @@ export class Edit {
    * since its parent may merge with it. A branch is merged only if it must be: a witness holds no
    * more (X8).
    */
-  private *settling(node: Edited): Steps<Edited | undefined> {
-    for (let rest = node.changed; rest > 0; rest &= rest - 1) {
-      const nibble = lowestBit(rest);
-      const child = node.children![nibble]!;
-      if (child.bitmap || !child.value) setChild(node, nibble, yield* this.settling(child));
+  private *settling(top: Edited): Steps<Edited | undefined> {
+    // One generator for each branch would cost a tenth of the walk.
+    const path = [{ node: top, rest: top.changed }];
+    for (;;) {
+      const last = path[path.length - 1];
+      if (last.rest > 0) {
+        const child = last.node.children![lowestBit(last.rest)]!;
+        if (child.bitmap || !child.value) path.push({ node: child, rest: child.changed });
+        else last.rest &= last.rest - 1;
+        continue;
+      }
+      const settled = this.settled(path.pop()!.node);
+      if (path.length === 0) return settled;
+      const above = path[path.length - 1];
+      setChild(above.node, lowestBit(above.rest), settled);
+      above.rest &= above.rest - 1;
+      if (++this.visits % NODES_PER_STEP === 0) yield;
     }
-    if (++this.visits % NODES_PER_STEP === 0) yield;
+  }
+
+  /** All below it are settled. */
+  private settled(node: Edited): Edited | undefined {
     const children = countBits(node.bitmap);
     if (!node.value && children <= 1) return children === 1 ? this.merge(node) : undefined;
     return this.withChildrenStored(node);
