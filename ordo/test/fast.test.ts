@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import WebSocket from "ws";
+import { fromHex } from "../src/core/codec/scale.js";
 import type { Json } from "./process.js";
+import { dialler } from "./stranger.js";
 import { FAST_PRESET, Testnet, until } from "./testnet.js";
 
 test("a payment through a late full node is finalized, also after a restart of all", async (context) => {
@@ -51,4 +53,16 @@ test("what a library asks as it connects waits until the node has caught up (R3.
   author.start();
   await until("it is answered, or cut off", () => heard[2] || socket.readyState === socket.CLOSED);
   assert.ok(heard[2]?.result.specName ?? socket.readyState === socket.CLOSED);
+});
+
+test("a validator that pools many payments before slot 0 includes them, and warns of nothing", async (context) => {
+  const net = new Testnet(1, { ...FAST_PRESET, users: 200, ageMillis: -6000 });
+  context.after(() => net.close());
+  const node = net.addTrusted([0]).start();
+  const transactions = net.users.map((user) => fromHex(net.transfer(user, net.users[0], 0)));
+  await node.reaches("it answers", () => true);
+  (await dialler(net.genesis)(node)).peer.send({ type: "transactions", transactions });
+  await node.reaches("it finalizes", ({ finalized }) => finalized.number > 0);
+  await node.hasUsed(net.users[199], 0);
+  assert.doesNotMatch(node.output, /Warning/);
 });

@@ -197,7 +197,7 @@ test("a long fork is kept while an author's best block is on it, and then the ch
   // Someone who was still reading a dropped state must not take that for damage.
   const cache = store.states["cache"];
   for (const half of [cache["others"]["young"], cache["others"]["old"]]) half.clear();
-  cache["numbers"].fill(0);
+  cache["shared"]["states"].fill(0);
   assert.equal(finish(reading), undefined);
 });
 
@@ -225,7 +225,7 @@ test(
   async (context) => {
     const { store, chain, fork } = await start(context);
     const { hash } = await fork(chain[1], 1);
-    assert.ok(new States(store.database, () => true).canDrop(hash), "its state stays for good");
+    assert.ok(new States(store.database, () => true, store.params).canDrop(hash), "its state stays for good");
   },
 );
 

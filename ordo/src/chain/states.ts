@@ -3,7 +3,7 @@
  * (F10). Formats 1 and 2 have no pages: they hold each entry under its hash, where it stays.
  */
 
-import type { Hash, Header } from "../core/codec/block.js";
+import type { Hash, Header, Params } from "../core/codec/block.js";
 import { u64 } from "../core/codec/scale.js";
 import { Recent } from "../core/recent.js";
 import type { Steps } from "../steps.js";
@@ -16,8 +16,6 @@ import { memoryForPages } from "./shared-pages.js";
 
 export { pageKey, PAGES };
 
-/** Of 2 KiB each. A block of 2,000 payments adds about 1,300. */
-const CACHED_PAGES = 2 ** 16;
 const LAST_PAGE = "last-page";
 const OLDEST = "oldest-state";
 /** A folder that lacks it is an archive, as all were in earlier releases. */
@@ -46,11 +44,17 @@ export function orDropped(error: unknown): undefined {
   if (!(error instanceof DroppedState)) throw error;
 }
 
+/** Of 2 KiB each. A payment adds less than one, so they hold 16 s of full blocks, within these bounds. */
+function pagesToCache({ maxTransactions, slotMillis }: Params): number {
+  const power = Math.ceil(Math.log2((16_000 * maxTransactions) / slotMillis));
+  return 2 ** Math.min(Math.max(power, 14), 16);
+}
+
 export class States {
   /** Holds the number of the last page, for all threads. */
   readonly counter = new BigInt64Array(new SharedArrayBuffer(8));
-  readonly cachedPages = memoryForPages(CACHED_PAGES);
-  private readonly cache = new PageCache(this.cachedPages, this.counter, (it) => this.database.get(it));
+  readonly cachedPages: SharedArrayBuffer;
+  private readonly cache: PageCache;
   private readonly newest = new Map<number, Update["pages"]>();
   private readonly tries = new Recent<Trie>(16);
   /** The blocks above F that this process was the first to store. The others wait to be pruned. */
@@ -61,7 +65,10 @@ export class States {
   constructor(
     private readonly database: Database,
     private readonly isValid: (block: Hash) => boolean,
+    params: Params,
   ) {
+    this.cachedPages = memoryForPages(pagesToCache(params));
+    this.cache = new PageCache(this.cachedPages, this.counter, (it) => database.get(it));
     this.counter[0] = BigInt(database.read(u64, LAST_PAGE) ?? 0);
     this.oldest = database.read(u64, OLDEST) ?? 0;
   }

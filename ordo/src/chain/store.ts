@@ -42,7 +42,7 @@ export class ChainStore {
     private readonly executedBy: Hash,
   ) {
     this.params = genesis.params!;
-    this.states = new States(database, (hash) => this.isValid(hash));
+    this.states = new States(database, (hash) => this.isValid(hash), this.params);
     this.finalized = this.read(Header, "finalized") ?? genesis;
   }
 

@@ -59,6 +59,8 @@ export abstract class Core extends EventEmitter<Events> {
     savedRounds?: SavedRounds,
   ) {
     super();
+    // Its listeners are the node's parts, which are added once.
+    this.setMaxListeners(0);
     this.chain = new Chain(store, config.substitutes);
     this.records = new Records(store);
     this.time = new Time(config);

@@ -94,6 +94,7 @@ export class Executor {
   /** The turns are not known until the slot begins (B8), but mostly go by rank. */
   private mayAuthor(slot: number): boolean {
     const { consensus, store, tree } = this.node;
+    if (slot <= tree.head.header.slot) return false;
     const ranked = authors(store.genesis, tree.head.nextAuthors, tree.head.header, slot);
     return ranked.slice(0, LIKELY_RANKS).some((key) => consensus.signer(key)?.voting);
   }
