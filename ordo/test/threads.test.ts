@@ -20,6 +20,8 @@ import { member, Testnet, until } from "./testnet.js";
 
 const author = member(0);
 
+const emptyCache = ({ states }: ChainStore) => states["cache"]["shared"]["states"].fill(0);
+
 async function start(context: TestContext) {
   const net = new Testnet(1);
   const { data, genesis } = readConfig(net.add([]).config);
@@ -45,7 +47,10 @@ test("a thread reads states that the database has yet to write, however many", a
   const { store, chain, pay, extend } = await start(context);
   const flush = context.mock.method(store.database, "flush", async () => {});
   let head = store.genesis;
-  for (let block = 0; block < 20; block++) head = (await extend(head)).header;
+  for (let block = 0; block < 20; block++) {
+    head = (await extend(head)).header;
+    emptyCache(store);
+  }
   const answers = async (chain: Chain) =>
     (await chain.validateAll(head, [pay(19), pay(20)])).map(({ answer }) =>
       "refused" in answer ? answer.refused : answer.accountNonce,
@@ -53,6 +58,7 @@ test("a thread reads states that the database has yet to write, however many", a
   assert.deepEqual([await answers(chain), store.states.unwritten.size], [["stale", 20], 20]);
   flush.mock.restore();
   await store.database.flush();
+  emptyCache(store);
   assert.deepEqual(
     [await answers(new Chain(store)), store.states.unwritten.size],
     [["stale", 20], 0],
@@ -130,6 +136,7 @@ test("a page that a thread cannot read is damage, unless its state was dropped",
   const second = await extend(first.header);
   store.database.put(pageKey(pageNumberOf(store.state(first.header).address)), Buffer.alloc(99));
   await store.database.flush();
+  emptyCache(store);
   await assert.rejects(new Chain(store).judge(second, author.key), DiskFault);
   const verdict = new Chain(store).judge(second, author.key);
   for (const { header } of [second, first]) store.forget(header.hash);
