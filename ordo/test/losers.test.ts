@@ -78,7 +78,10 @@ async function start(context: TestContext) {
   function entriesOf(headers: Header[]): Set<string> {
     const found = new Set<string>();
     for (const { root, address, entries } of headers.map((it) => store.state(it))) {
-      const find: Pages["find"] = (at, place) => (found.add(pageKey(pageNumberOf(at))), entries.find(at, place));
+      const find: Pages["find"] = (at, place) => (
+        found.add(pageKey(pageNumberOf(at))),
+        entries.find(at, place)
+      );
       const state = new Trie(root, address, { ...entries, find });
       for (const key of state.keys(Buffer.of())) state.get(key);
     }
@@ -225,7 +228,10 @@ test(
   async (context) => {
     const { store, chain, fork } = await start(context);
     const { hash } = await fork(chain[1], 1);
-    assert.ok(new States(store.database, () => true, store.params).canDrop(hash), "its state stays for good");
+    assert.ok(
+      new States(store.database, () => true, store.params).canDrop(hash),
+      "its state stays for good",
+    );
   },
 );
 

@@ -90,7 +90,10 @@ async function start(context: TestContext, seed: number) {
     for (const [header, { pairs }] of blocks) {
       if (header.number < store.finalized.number - KEPT_BLOCKS) continue;
       const { root, address, entries } = store.state(header);
-      const find: Pages["find"] = (at, place) => (used.add(pageKey(pageNumberOf(at))), entries.find(at, place));
+      const find: Pages["find"] = (at, place) => (
+        used.add(pageKey(pageNumberOf(at))),
+        entries.find(at, place)
+      );
       const state = new Trie(root, address, { ...entries, find });
       for (const key of state.keys(EMPTY)) state.get(key);
       for (const [key, value] of pairs)

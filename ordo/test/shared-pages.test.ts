@@ -43,7 +43,7 @@ test("an entry is never mixed with the page that another thread writes over it",
   context.after(() => writer.terminate());
   await once(writer, "online");
   const [pages, whole] = [new SharedPages(memory), Buffer.alloc(LENGTH, 1)];
-  for (let misses = 0, hits = 0; misses < 200_000 || hits === 0; ) {
+  for (let misses = 0, hits = 0; misses < 200_000 || hits === 0;) {
     pages.add(1, page(1));
     const entry = entryOf(pages, 1);
     if (entry) assert.ok(entry.equals(whole), `read ${++hits} is mixed`);

@@ -61,7 +61,10 @@ export class Pruning {
 
     // A state that is not in the list adds only later pages to those of one that is.
     const lastPage = pageNumberOf(oldest.address);
-    const thread = new Thread(this.store, { ...MARKING, cachedPages: memoryForPages(MARKING_PAGES) });
+    const thread = new Thread(this.store, {
+      ...MARKING,
+      cachedPages: memoryForPages(MARKING_PAGES),
+    });
     const marks = await this.mark(thread, lastPage, oldest, held).finally(() => thread.stop());
     if (this.isStopped) return;
     await this.sweep(marks, pageKey(lastPage));

@@ -32,7 +32,8 @@ export interface Pages {
 
 export const pageNumberOf = (address: Address) => Math.floor(address / OFFSETS);
 export const offsetOf = (address: Address) => address & (OFFSETS - 1);
-export const endOfEntry = (source: Uint8Array, at: number) => at + LENGTH_BYTES + read24(source, at);
+export const endOfEntry = (source: Uint8Array, at: number) =>
+  at + LENGTH_BYTES + read24(source, at);
 
 export function findIn(page: Buffer, address: Address, place: Place): void {
   place.source = page;

@@ -22,7 +22,8 @@ export function entriesInMemory(byHash = new Map<Binary, Buffer>()) {
   let lastPage = 0;
   return {
     pages,
-    find: (address: Address, place: Place) => findIn(pages.get(pageNumberOf(address))!, address, place),
+    find: (address: Address, place: Place) =>
+      findIn(pages.get(pageNumberOf(address))!, address, place),
     newPage: () => ++lastPage,
     byHash: (hash: Binary) => byHash.get(hash),
   };
