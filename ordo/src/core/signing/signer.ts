@@ -45,8 +45,8 @@ export class Signer {
   isUsedElsewhere = false;
   /** S15.1: only a claim has cost its log its trust, and that may yet be withdrawn. */
   mayRegainTrust = false;
-  /** Those that its heartbeats have carried, since it was last admitted. */
-  private readonly sentClaims = new Set<Challenge>();
+  /** The last that one of its heartbeats carried. */
+  private sentClaim?: Challenge;
   /** For its heartbeats to carry: a fold (N12), and another key's claim (N12.1). */
   fold?: Challenge;
   carried?: Challenge;
@@ -93,7 +93,7 @@ export class Signer {
 
   get hasUnsentClaim(): boolean {
     const { claim } = this.claimant!;
-    return !!claim && !this.sentClaims.has(claim);
+    return !!claim && claim !== this.sentClaim;
   }
 
   /** For each heartbeat that it signs, or asks a signer for. */
@@ -102,7 +102,7 @@ export class Signer {
     this.lastBeat = beat;
     this.lastCarried = (["fold", "carried"] as const).find((it) => this[it] === beat.challenge);
     if (this.lastCarried) this[this.lastCarried] = undefined;
-    if (beat.challenge === this.claimant!.claim) this.sentClaims.add(beat.challenge);
+    if (beat.challenge === this.claimant!.claim) this.sentClaim = beat.challenge;
     this.shownAtTimer = beat.standing === UNTRUSTED ? undefined : (this.shownAtTimer ?? timer);
     ownBeats.add(textOf(beat));
     if (ownBeats.size > REMEMBERED_BEATS) ownBeats.delete(ownBeats.values().next().value!);
@@ -155,7 +155,6 @@ export class Signer {
     this.admitted = this.wasAdmitted = true;
     this.outrankedAtTimer = -Infinity;
     this.mayRegainTrust = false;
-    this.sentClaims.clear();
     this.resumed = undefined;
   }
 
