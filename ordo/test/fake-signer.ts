@@ -15,6 +15,7 @@ import { remoteIdentity } from "../src/network/handshake.js";
 import { identityOf, newIdentityKey } from "../src/network/identity.js";
 import { inFrames, Link } from "../src/network/link.js";
 import { SignerMessage, type Answer } from "../src/pairing/messages.js";
+import { KEYS_OFFER } from "../src/pairing/pairing.js";
 import { ClaimSecret } from "../src/core/signing/claim.js";
 import { member, Testnet, until } from "./testnet.js";
 
@@ -64,7 +65,7 @@ class FakeTerms {
     if (message.type === "progress") {
       // Or a node that waits for a Read would hear nothing, and close the connection.
       signer.repeatPair();
-    } else if (message.type === "start") {
+    } else if (message.type === "start" && message.run !== KEYS_OFFER) {
       this.run = toHex(randomBytes(6));
       this.tell();
     } else if (message.type === "draw") {
@@ -117,10 +118,14 @@ export class FakeSigner {
     this.caller = remoteIdentity(socket);
     const take = (bytes: Buffer) => this.take(decode(SignerMessage, bytes));
     this.link = new Link(socket, take, () => 1);
-    const keys = this.keys.map((key) => ({ key, trusted: this.trusted }));
-    this.send({ type: "keys", genesisHash: this.net.genesis.hash, run: this.run, keys });
+    this.tellKeys();
     this.tell({});
   });
+
+  tellKeys(): void {
+    const keys = this.keys.map((key) => ({ key, trusted: this.trusted }));
+    this.send({ type: "keys", genesisHash: this.net.genesis.hash, run: this.run, keys });
+  }
 
   send(message: SignerMessage): void {
     this.link.send(inFrames(encode(SignerMessage, message), 1));

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { dialler } from "./stranger.js";
 import { Testnet, until } from "./testnet.js";
 
 const HOUR = 3_600_000;
@@ -58,6 +59,29 @@ test("a launch does not count against a mirror that shows a signature", async (c
   rmSync(join(node.folder, "data"), { recursive: true });
   mkdirSync(join(node.folder, "../genesis.bin.launch"));
   assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
+});
+
+test("a founder that forgot the launch says so, and proves its key only from slot 0", async (context) => {
+  const net = new Testnet(2, { ageMillis: -HOUR });
+  context.after(() => net.close());
+  const [forgetful, ready] = [net.add([0]), net.addTrusted([1])];
+  async function call(node: typeof ready) {
+    await node.reaches("it answers", () => true);
+    const caller = await dialler(net.genesis)(node);
+    return { ...caller, proofs: (await caller.hears("hello")).proofs.length };
+  }
+  const callers = [await call(forgetful.start()), await call(ready.start())];
+  assert.deepEqual(
+    callers.map(({ proofs }) => proofs),
+    [0, 1],
+  );
+  assert.deepEqual(
+    [forgetful, ready].map(({ output }) => /cannot vote when/.test(output)),
+    [true, false],
+  );
+  forgetful.setClock(HOUR);
+  await until("it has closed that connection", () => callers[0].peer.closedBy);
+  assert.equal((await call(forgetful)).proofs, 1);
 });
 
 test("a launch does not count ten minutes after slot 0", async (context) => {

@@ -9,8 +9,10 @@ import { PREVOTE } from "../src/core/codec/votes.js";
 import type { SignerMessage } from "../src/pairing/messages.js";
 import { baseOf, runOf } from "../src/core/signing/claim.js";
 import { hasKeys, newRun, own, start, waitFor } from "./fake-signer.js";
+import { KEYS_OFFER } from "../src/pairing/pairing.js";
+import type { Json } from "./process.js";
 import { dialler } from "./stranger.js";
-import { until } from "./testnet.js";
+import { member, until } from "./testnet.js";
 
 /** The pair's key is one of four members, and the others finalize without it. */
 async function offered(context: TestContext, trusted = true) {
@@ -60,6 +62,34 @@ test("each connection is a start, after which the key needs a new claim", async 
   Object.assign(signer, { isDown: false, heard: [] });
   const { claim } = await signer.hears("admitted");
   assert.ok(runOf(claim) === terms.run && baseOf(claim) > baseOf(first.claim));
+});
+
+test("a key comes and goes within a run, and the other votes throughout (G14)", async (context) => {
+  const { signer, node } = await offered(context);
+  await signer.hears("start", ({ run }) => run === KEYS_OFFER);
+  await signer.hears("admitted");
+  await node.votes();
+  const { key } = member(9);
+  Object.assign(signer, { keys: [own.key, key], heard: [] });
+  const firstLines = node.output.length;
+  signer.tellKeys();
+  await signer.hears("sign", (it) => it.key === key);
+  const { keys, finalized } = await node.reaches("it has both", ({ keys }) => keys.length === 2);
+  assert.deepEqual(keys.filter((it: Json) => it.voting).length, 1);
+  // Though its log is trusted, it waits for its quiet, as a key that may be at work elsewhere.
+  const { base } = await signer.hears("draw", (it) => it.key === key);
+  assert.ok(base > finalized.number);
+  signer.keys = [own.key];
+  signer.tellKeys();
+  await node.reaches("it has one", ({ keys }) => keys.length === 1 && keys[0].voting);
+  await node.finalizesMore();
+  assert.ok(!signer.heard.some(({ type }) => type === "start" || type === "admitted"));
+  assert.doesNotMatch(node.output.slice(firstLines), /0 of \d keys|begun a run/);
+
+  // It may have come while the node was away.
+  Object.assign(signer, { keys: [own.key, key], heard: [] });
+  signer.link.close("to be away");
+  await node.reaches("it has both again", ({ keys }) => keys.length === 2);
 });
 
 test("a key whose signer was long away signs nothing beside the standby that has it now", async (context) => {

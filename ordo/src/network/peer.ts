@@ -70,6 +70,8 @@ export class Peer extends Link {
   readonly remote: { host: string; port?: number; isPrivate: boolean; isHere: boolean };
   /** From its Hello. A proof is checked once its key matters, and then moves to `keys`. */
   greeting?: { address: string; features: Feature[]; keys: Key[]; unchecked: Map<Key, Buffer> };
+  /** The keys in this node's Hello. */
+  provedToIt: Key[] = [];
   /** It has proved a key of the current set. */
   isMember = false;
   /** N5.1: its place is on top of all others. */

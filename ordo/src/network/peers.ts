@@ -104,7 +104,7 @@ export class Peers extends EventEmitter<Events> {
     this.setMaxListeners(0);
     this.wire = new Wire(identity, (caller) => this.open(caller));
     this.proveKeys();
-    node.on("keys", () => this.proveKeys());
+    node.on("keys", (isWithinRun) => this.proveKeys(isWithinRun));
     for (const address of config.bootNodes) {
       const contact = this.book.learn(address);
       if (!contact) throw new Error(`the boot node ${address} is not host:port`);
@@ -117,6 +117,7 @@ export class Peers extends EventEmitter<Events> {
     this.on("slot", () => this.ledgers.forEach((ledger) => ledger.renew()));
     this.on("unit", () => this.onUnit());
     this.on("lap", () => this.maintain());
+    this.on("lap", () => this.proveAgain());
     this.on("getPeers", (peer) => this.sendPeers(peer));
     node.on("finalized", (headers) => this.noteChanges(headers));
     node.on("head", ({ enacted }) => this.noteChanges(enacted));
@@ -158,16 +159,35 @@ export class Peers extends EventEmitter<Events> {
     return contact?.identity === this.identity.key;
   }
 
-  /** Only a Hello carries proofs, so a proof that comes late from a signer needs new connections. */
-  private proveKeys(): void {
+  /**
+   * Only a Hello carries proofs, so a proof that comes late from a signer needs new connections.
+   * But a key that comes within a run must not disturb the others (G14).
+   */
+  private proveKeys(isWithinRun = false): void {
     const { genesis, signers } = this.node.consensus;
+    for (const key of this.proofs.keys())
+      if (!this.node.consensus.signer(key)) this.proofs.delete(key);
     for (const { key } of signers.filter(({ key }) => !this.proofs.has(key))) {
       void this.node.sign(key, peerMessage(genesis.hash, this.identity.key)).then((signature) => {
         if (!signature) return;
         this.proofs.set(key, signature);
-        for (const peer of this.all) peer.close("this node has a new proof");
+        for (const peer of isWithinRun ? [] : this.all) peer.close("this node has a new proof");
       });
     }
+  }
+
+  /** N3: founders count proved keys, so before slot 0 it proves none that could not vote. */
+  private get keysToProve(): Key[] {
+    const { signers, slot } = this.node.consensus;
+    const able = signers.filter(({ log }) => slot >= 0 || log.trusted);
+    return able.map(({ key }) => key).filter((key) => this.proofs.has(key));
+  }
+
+  /** N3: one at a time, it makes again the connections on which it has proved no member's key. */
+  private proveAgain(): void {
+    const isMember = (key: Key) => this.node.consensus.set.has(key);
+    const peer = [...this.connected].find(({ provedToIt }) => !provedToIt.some(isMember));
+    if (peer && this.keysToProve.some(isMember)) peer.close("this node has a new proof");
   }
 
   /** The current set and the last one announced. */
@@ -386,6 +406,7 @@ export class Peers extends EventEmitter<Events> {
     }
     const peer = new Peer(socket, identity, dialled?.address, this.take.bind(this));
     peer.isPinned = isPinned;
+    peer.provedToIt = this.keysToProve;
     this.all.add(peer);
     this.connections.set(peer, socket);
     socket.on("close", () => {
@@ -417,7 +438,7 @@ export class Peers extends EventEmitter<Events> {
       genesisHash: store.genesis.hash,
       client: withFeatures(`${CLIENT.name}/${CLIENT.version}`),
       address: Buffer.from(address),
-      proofs: [...this.proofs].map(([key, signature]) => ({ key, signature })),
+      proofs: peer.provedToIt.map((key) => ({ key, signature: this.proofs.get(key)! })),
     });
     peer.send(this.status());
     return peer;

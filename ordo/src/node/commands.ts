@@ -24,7 +24,7 @@ import { isCurrent, listPath, readList } from "../pool/lists.js";
 import { RpcServer } from "../rpc/server.js";
 import { termAbove } from "../core/signing/claim.js";
 import { SigningFolder } from "../signing/folder.js";
-import { endLaunch, launchIfStated } from "../signing/launch.js";
+import { endLaunch, launchIfStated, warnOfIdleFounders } from "../signing/launch.js";
 import { RoundsStore } from "../signing/rounds.js";
 import { knownRound, marginAt, signOfFinality } from "../signing/skip.js";
 import type { Config } from "./config.js";
@@ -142,6 +142,7 @@ export async function run(config: Config): Promise<void> {
   await node.retryDivergence();
   await network.start();
   if (isAtGenesis) await launchIfStated(node);
+  warnOfIdleFounders(node);
   await rpc.start();
   node.start();
   report(`peers on port ${config.listen.port}, RPC on port ${config.rpc.port}`);

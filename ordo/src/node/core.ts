@@ -33,7 +33,7 @@ interface Events {
   /** A client is about to pay (N13.1). */
   needed: [];
   /** A signer has connected, and may hold other keys than before. */
-  keys: [];
+  keys: [isWithinRun?: boolean];
   /** Anything else may have changed. */
   changed: [];
   /** No rule is left to fire. */

@@ -41,6 +41,10 @@ export class Backlog {
     this.review();
   }
 
+  remove(claimant: PairClaimant): void {
+    this.ends.delete(claimant);
+  }
+
   /** Sends the next Read if it is due. */
   review(): void {
     const { clock, slots } = this.node;

@@ -21,6 +21,8 @@ export class PairClaimant extends Claimant {
   private overtakenBy?: Challenge;
   /** Its backlog has not been read to the end. */
   isUnchecked = false;
+  /** G14: since the start. It has no backlog, and stays unchecked until it is admitted. */
+  hasCome = false;
   /** What its backlog counts, and so every chain. */
   private backlog: Challenge[] = [];
   private greatestBase = -1;
@@ -43,7 +45,7 @@ export class PairClaimant extends Claimant {
     this.admittedBy = this.withdrawal = undefined;
     this.greatestBase = this.withdrawnBase = -1;
     this.checked = new Recent(REMEMBERED_WITHDRAWALS);
-    this.isUnchecked = false;
+    this.isUnchecked = this.hasCome = false;
     this.backlog = [];
   }
 
@@ -133,7 +135,7 @@ export class PairClaimant extends Claimant {
 
   protected beginTerm(claim: Challenge): void {
     this.admittedBy = claim;
-    this.isUnchecked = false;
+    this.isUnchecked = this.hasCome = false;
     this.overtakenBy = undefined;
     this.line.send({ type: "admitted", key: this.signer.key, claim });
   }

@@ -6,6 +6,7 @@ import type { Vote } from "../core/codec/votes.js";
 import type { Consensus } from "../core/consensus/consensus.js";
 import { Counting, type Counted } from "../core/consensus/counting.js";
 import type { TreeBlock } from "../core/consensus/tree-block.js";
+import type { Signer } from "../core/signing/signer.js";
 import { Backlog } from "./backlog.js";
 import { PairClaimant } from "./claimant.js";
 import type { SignerLine } from "./line.js";
@@ -43,16 +44,38 @@ export class Terms {
     line.send({ type: "start", run });
     // Without this, a signer of version 0.2.0 would pass it none.
     line.send({ type: "backers", heartbeats: [] });
-    for (const signer of node.signers) {
-      const claimant =
-        this.claimants.get(signer.key) ??
-        new PairClaimant(node, signer, line, (it) => this.read(it));
-      this.claimants.set(signer.key, claimant);
-      claimant.signer = signer;
-      signer.claimant = claimant;
-      signer.startTimer = node.clock.timer;
-      claimant.reset();
+    node.signers.forEach((signer) => this.begin(signer));
+  }
+
+  private begin(signer: Signer): PairClaimant {
+    const { node, line } = this;
+    const claimant =
+      this.claimants.get(signer.key) ?? new PairClaimant(node, signer, line, (it) => this.read(it));
+    this.claimants.set(signer.key, claimant);
+    claimant.signer = signer;
+    signer.claimant = claimant;
+    signer.startTimer = node.clock.timer;
+    claimant.reset();
+    return claimant;
+  }
+
+  /** G14, for a Keys that is no start. The node's signers are the new ones already. */
+  changeKeys(come: Signer[]): void {
+    for (const [key, claimant] of this.claimants) {
+      if (this.node.signer(key) && !come.some((it) => it.key === key)) continue;
+      this.backlog?.remove(claimant);
+      this.claimants.delete(key);
+      this.voted.delete(key);
     }
+    if (come.length === 0) return;
+    for (const claimant of come.map((signer) => this.begin(signer))) {
+      claimant.isUnchecked = claimant.hasCome = true;
+      claimant.beginQuiet();
+    }
+    this.answers = new WeakMap();
+    this.asked.clear();
+    this.node.counting!.forget();
+    this.node.readMoves();
   }
 
   /** When a connection ends. */
@@ -84,7 +107,10 @@ export class Terms {
 
   private check(keys: Key[]): void {
     const claimants = keys.flatMap((key) => this.claimants.get(key) ?? []);
-    this.backlog?.add(claimants, this.voted);
+    this.backlog?.add(
+      claimants.filter(({ hasCome }) => !hasCome),
+      this.voted,
+    );
   }
 
   /** Whenever anything may have changed. */

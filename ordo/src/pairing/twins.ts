@@ -3,8 +3,10 @@
  * only the signer can tell the two apart.
  */
 
+import type { Key } from "../core/codec/block.js";
 import { textOf, type Beat, type Heartbeat, type Vote } from "../core/codec/votes.js";
 import type { Consensus } from "../core/consensus/consensus.js";
+import type { Poll } from "../core/consensus/poll.js";
 import { Recent } from "../core/recent.js";
 import type { SignerLine } from "./line.js";
 
@@ -28,6 +30,22 @@ export class Twins {
     this.told = new Recent(REMEMBERED_BEATS);
   }
 
+  /** G14: the signer is told again all that is held of a key that has come. */
+  forget(key: Key): void {
+    for (const held of [...this.votesOf(key), ...this.consensus.heartbeats.of(key)])
+      this.known.delete(held);
+    this.told = new Recent(REMEMBERED_BEATS);
+  }
+
+  private get polls(): Poll[] {
+    return [...this.consensus.rounds.polls.values()].flat();
+  }
+
+  private votesOf(key: Key, polls = this.polls): Vote[] {
+    const { set } = this.consensus;
+    return polls.flatMap(({ byMember }) => byMember.get(set.indexOf(key)!) ?? []);
+  }
+
   noteVoted(vote: Vote): void {
     this.known.add(vote);
   }
@@ -49,11 +67,11 @@ export class Twins {
 
   /** Tells the signer what is newly held of its keys. */
   review(): void {
-    const { heartbeats, rounds, set, signers } = this.consensus;
-    const polls = [...rounds.polls.values()].flat();
+    const { heartbeats, signers } = this.consensus;
+    const { polls } = this;
     for (const { key } of signers) {
-      const votes = polls.flatMap(({ byMember }) => byMember.get(set.indexOf(key)!) ?? []);
-      for (const vote of votes) if (this.isNews(vote)) this.line.send({ type: "voted", vote });
+      for (const vote of this.votesOf(key, polls))
+        if (this.isNews(vote)) this.line.send({ type: "voted", vote });
       for (const beat of heartbeats.of(key)) if (this.isNews(beat)) this.tellBeat(beat);
     }
   }

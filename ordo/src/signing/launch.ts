@@ -67,6 +67,15 @@ export async function launchIfStated(node: Node): Promise<void> {
   node.consensus.startKeys(true);
 }
 
+export function warnOfIdleFounders({ consensus: { set, signers, slot } }: Node): void {
+  const idle = signers.filter(({ key, log }) => set.has(key) && !log.trusted);
+  if (slot >= 0 || idle.length === 0) return;
+  report(
+    `WARNING: ${idle.length} of its keys cannot vote when the network begins, since this start is ` +
+      `no launch. If the network is new, stop the node, run kestrel genesis launch, and start it again`,
+  );
+}
+
 /** Renamed first, or a node that is starting could claim a file that was just deleted. */
 export function endLaunch(genesis: string): void {
   const [folder, ended] = [`${genesis}.launch`, `${genesis}.launched-${process.pid}`];

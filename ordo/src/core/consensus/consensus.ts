@@ -195,7 +195,9 @@ export class Consensus {
     this.tree.beginRun(challenge);
   }
 
-  private takeSigners(signers: Signer[]): void {
+  /** Within a run too (G14). */
+  takeSigners(signers: Signer[]): void {
+    if (this.duty && !signers.includes(this.duty.signer)) this.duty = undefined;
     this.signers = signers.toSorted(byKey);
     this.signersByKey = new Map(signers.map((signer) => [signer.key, signer]));
   }

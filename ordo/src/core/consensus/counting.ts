@@ -41,9 +41,10 @@ function withNew(known: Counted[], counted: Counted[]): Counted[] {
 }
 
 export class Counting {
-  private readonly byChain = new WeakMap<TreeBlock, Counted[]>();
+  private byChain = new WeakMap<TreeBlock, Counted[]>();
   /** What F's chain counts, up to the last move that has been read. */
   private final: Counted[] = [];
+  private lastRead: TreeBlock;
   /** Oldest first. They keep their headers, since F forgets its ancestors. */
   private readonly unread: { block: TreeBlock; headers: Header[]; mark: Position }[] = [];
 
@@ -53,7 +54,12 @@ export class Counting {
     private readonly reader: Reader,
     private finalized: TreeBlock,
   ) {
-    this.byChain.set(finalized, []);
+    this.byChain.set((this.lastRead = finalized), []);
+  }
+
+  /** G14: the reader now knows more keys, so all above the last move that was read is unread again. */
+  forget(): void {
+    this.byChain = new WeakMap([[this.lastRead, this.final]]);
   }
 
   /** For F or a live block. Nothing while it is unread. */
@@ -88,7 +94,7 @@ export class Counting {
       this.unread.shift();
       const counted = answers.flat();
       this.final = withNew(this.final, counted);
-      this.byChain.set(block, this.final);
+      this.byChain.set((this.lastRead = block), this.final);
       yield { mark, counted };
     }
   }
