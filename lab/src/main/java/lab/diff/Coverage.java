@@ -8,6 +8,7 @@ import java.util.TreeMap;
 final class Coverage {
   static final String CHAIN_TRANSACTIONS = "chain: transactions";
   static final String HOT_PROGRAMS = "programs: hot";
+  static final String STACK_PROGRAMS = "programs: stack";
   static final String TRANSACTIONS = "executed: transactions";
   static final String BLOCKS = "executed: valid blocks";
 

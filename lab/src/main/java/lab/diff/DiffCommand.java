@@ -38,6 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class DiffCommand implements Callable<Integer> {
   private static final Duration BETWEEN_PROGRESS_LINES = Duration.ofSeconds(10);
   private static final long DEFAULT_TRANSACTIONS = 20_000;
+  private static final long STACK_PROGRAMS_PER_SAVE = 100;
   private static final int MISMATCH = 1;
   private static final int FAILED = 2;
 
@@ -66,6 +67,11 @@ public final class DiffCommand implements Callable<Integer> {
       names = "--hot-programs",
       description = "Also runs this many random programs, each until a JIT has compiled it.")
   private long hotPrograms = 0;
+
+  @Option(
+      names = "--stack-programs",
+      description = "Runs until this many programs have agreed whose operands wait on the stack.")
+  private long stackPrograms = 0;
 
   @Option(names = "--accounts", description = "Accounts that send everyday traffic.")
   private int accounts = 10_000;
@@ -111,12 +117,12 @@ public final class DiffCommand implements Callable<Integer> {
       throw new ParameterException(
           command.commandLine(), "--accounts and --block-size must be at least 1.");
     }
-    if (transactions < 0 || blocks < 0 || rounds < 0 || hotPrograms < 0) {
+    if (transactions < 0 || blocks < 0 || rounds < 0 || hotPrograms < 0 || stackPrograms < 0) {
       throw new ParameterException(
           command.commandLine(),
-          "--transactions, --blocks, --rounds and --hot-programs cannot be negative.");
+          "--transactions, --blocks, --rounds and the counts of programs cannot be negative.");
     }
-    if (transactions == 0 && blocks == 0 && rounds == 0 && hotPrograms == 0) {
+    if (transactions == 0 && blocks == 0 && rounds == 0 && hotPrograms == 0 && stackPrograms == 0) {
       transactions = DEFAULT_TRANSACTIONS;
     }
     if (dir != null) {
@@ -172,9 +178,11 @@ public final class DiffCommand implements Callable<Integer> {
 
   private void play(Run run) throws IOException {
     Duration lastShown = run.elapsed();
-    while (chainIsShort(run) || run.coverage().get(Coverage.HOT_PROGRAMS) < hotPrograms) {
+    while (chainIsShort(run) || run.coverage().get(Coverage.HOT_PROGRAMS) < hotPrograms || stackProgramsLeft(run) > 0) {
       if (chainIsShort(run)) {
         run.playNext();
+      } else if (stackProgramsLeft(run) > 0) {
+        run.playStackPrograms(Math.min(stackProgramsLeft(run), STACK_PROGRAMS_PER_SAVE));
       } else {
         run.playHotProgram();
       }
@@ -183,6 +191,10 @@ public final class DiffCommand implements Callable<Integer> {
         say("%s", progress(run));
       }
     }
+  }
+
+  private long stackProgramsLeft(Run run) {
+    return stackPrograms - run.coverage().get(Coverage.STACK_PROGRAMS);
   }
 
   private boolean chainIsShort(Run run) {
@@ -236,15 +248,17 @@ public final class DiffCommand implements Callable<Integer> {
     }
     return chainIsShort(run)
         ? "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run))
-        : "in a hot program, after " + progress(run);
+        : "in a %s program, after %s".formatted(stackProgramsLeft(run) > 0 ? "stack" : "hot", progress(run));
   }
 
   private static String progress(Run run) {
     long hot = run.coverage().get(Coverage.HOT_PROGRAMS);
-    return "a chain of %,d blocks and %,d transactions%s, in %,d s"
+    long stack = run.coverage().get(Coverage.STACK_PROGRAMS);
+    return "a chain of %,d blocks and %,d transactions%s%s, in %,d s"
         .formatted(
             run.head().number(),
             run.coverage().get(Coverage.CHAIN_TRANSACTIONS),
+            stack == 0 ? "" : ", and %,d stack programs".formatted(stack),
             hot == 0 ? "" : ", and %,d hot programs".formatted(hot),
             run.elapsed().toSeconds());
   }

@@ -1,5 +1,8 @@
 package lab.diff;
 
+import lab.wasm.StackProgram;
+import lab.wasm.Assembly;
+import lab.Dice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,10 +32,13 @@ record ProgramChecks(Stage stage) {
     if (programs >= Boundaries.ALL.size()) {
       Boundaries.ALL.forEach(this::boundary);
     }
+    Dice stackDice =
+        new Dice(stage.settings.seed(), "stack episode", stage.coverage.get(Coverage.STACK_PROGRAMS));
     for (int i = 0; i < programs; i++) {
       if (programs < Boundaries.ALL.size()) {
         boundary(stage.dice.oneOf(Boundaries.ALL));
       }
+      playStackProgram(stage.targets, stackDice, stage.coverage);
       RandomProgram program = new RandomProgram(stage.dice);
       check("random", program);
       damageFile(program.assembly().encode());
@@ -44,6 +50,18 @@ record ProgramChecks(Stage stage) {
         }
       }
     }
+  }
+
+  /** With ample fuel, and then, if it returns, with one unit too little. */
+  static void playStackProgram(Targets targets, Dice dice, Coverage coverage) {
+    Assembly program = StackProgram.draw(dice);
+    JsonNode ample = targets.agree(program, withFuel(StackProgram.AMPLE_FUEL));
+    boolean aborted = ample.required("aborted").asBoolean();
+    if (!aborted) {
+      targets.agree(program, withFuel(ample.path("fuel").asLong() - 1));
+    }
+    coverage.count(Coverage.STACK_PROGRAMS);
+    coverage.count(Coverage.STACK_PROGRAMS + (aborted ? ", aborted" : ", returned"));
   }
 
   /** Here the lab knows the right answer, so that it also notices when both targets are wrong. */
@@ -127,7 +145,11 @@ record ProgramChecks(Stage stage) {
     return Json.request("check_code").put("code", Hex.encode(code));
   }
 
-  static ObjectNode calling(byte[] code, byte[] input, List<KeyValue> state, long fuel) {
+  static Function<byte[], JsonNode> withFuel(long fuel) {
+    return code -> calling(code, new byte[0], List.of(), fuel);
+  }
+
+  private static ObjectNode calling(byte[] code, byte[] input, List<KeyValue> state, long fuel) {
     return Json.request("call")
         .put("code", Hex.encode(code))
         .put("entry", RandomProgram.ENTRY)

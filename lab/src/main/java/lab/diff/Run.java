@@ -114,12 +114,19 @@ final class Run {
   void playHotProgram() throws IOException {
     Dice dice = new Dice(settings.seed(), "hot", coverage.get(Coverage.HOT_PROGRAMS));
     JsonNode answer =
-        targets.agree(
-            HotProgram.draw(dice),
-            code -> ProgramChecks.calling(code, new byte[0], List.of(), HotProgram.AMPLE_FUEL));
+        targets.agree(HotProgram.draw(dice), ProgramChecks.withFuel(HotProgram.AMPLE_FUEL));
     coverage.count(Coverage.HOT_PROGRAMS);
     boolean aborted = answer.path("aborted").asBoolean(true);
     coverage.count(Coverage.HOT_PROGRAMS + (aborted ? ", ended early" : ", returned"));
+    save();
+  }
+
+  /** Each has dice of its own, so a run that resumes meets the same programs. */
+  void playStackPrograms(long count) throws IOException {
+    for (long i = 0; i < count; i++) {
+      Dice dice = new Dice(settings.seed(), "stack", coverage.get(Coverage.STACK_PROGRAMS));
+      ProgramChecks.playStackProgram(targets, dice, coverage);
+    }
     save();
   }
 
