@@ -178,7 +178,9 @@ public final class DiffCommand implements Callable<Integer> {
 
   private void play(Run run) throws IOException {
     Duration lastShown = run.elapsed();
-    while (chainIsShort(run) || run.coverage().get(Coverage.HOT_PROGRAMS) < hotPrograms || stackProgramsLeft(run) > 0) {
+    while (chainIsShort(run)
+        || run.coverage().get(Coverage.HOT_PROGRAMS) < hotPrograms
+        || stackProgramsLeft(run) > 0) {
       if (chainIsShort(run)) {
         run.playNext();
       } else if (stackProgramsLeft(run) > 0) {
@@ -248,7 +250,8 @@ public final class DiffCommand implements Callable<Integer> {
     }
     return chainIsShort(run)
         ? "in episode %d (%s), after %s".formatted(run.episodes(), run.next(), progress(run))
-        : "in a %s program, after %s".formatted(stackProgramsLeft(run) > 0 ? "stack" : "hot", progress(run));
+        : "in a %s program, after %s"
+            .formatted(stackProgramsLeft(run) > 0 ? "stack" : "hot", progress(run));
   }
 
   private static String progress(Run run) {

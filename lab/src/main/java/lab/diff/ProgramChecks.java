@@ -1,8 +1,5 @@
 package lab.diff;
 
-import lab.wasm.StackProgram;
-import lab.wasm.Assembly;
-import lab.Dice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +10,12 @@ import kestrel.conformance.Json;
 import kestrel.conformance.compare.ClientAnswer;
 import kestrel.crypto.Hex;
 import kestrel.trie.KeyValue;
+import lab.Dice;
+import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
 import lab.wasm.Mutations;
 import lab.wasm.RandomProgram;
+import lab.wasm.StackProgram;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,7 +33,8 @@ record ProgramChecks(Stage stage) {
       Boundaries.ALL.forEach(this::boundary);
     }
     Dice stackDice =
-        new Dice(stage.settings.seed(), "stack episode", stage.coverage.get(Coverage.STACK_PROGRAMS));
+        new Dice(
+            stage.settings.seed(), "stack episode", stage.coverage.get(Coverage.STACK_PROGRAMS));
     for (int i = 0; i < programs; i++) {
       if (programs < Boundaries.ALL.size()) {
         boundary(stage.dice.oneOf(Boundaries.ALL));

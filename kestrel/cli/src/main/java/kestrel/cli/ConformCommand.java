@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import kestrel.conformance.ops.ConformanceTarget;
 import kestrel.execution.ExecutionOptions;
 import kestrel.sandbox.SandboxThread;
+import kestrel.sandbox.WasmEngine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -38,6 +39,12 @@ public final class ConformCommand implements Callable<Integer> {
       description = "Compile, check signatures and read hash-checked trie nodes anew every time.")
   private boolean noCaches;
 
+  // Lets the lab compare Kestrel's two engines. Off, since the interpreter is many times slower and
+  // a node runs it only for a second opinion. Turn it on after a change to either engine. See
+  // journal/decisions/execution/second-opinion.md.
+  @Option(names = "--interpreter", description = "Interpret programs, and do not compile them.")
+  private boolean interprets;
+
   @Override
   public Integer call() {
     if (threads < 1) {
@@ -52,8 +59,9 @@ public final class ConformCommand implements Callable<Integer> {
   private int serve() {
     BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8), BUFFER_CHARS);
     OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
+    WasmEngine engine = interprets ? WasmEngine.INTERPRETER : WasmEngine.COMPILER;
     try (ConformanceTarget target =
-        new ConformanceTarget(new ExecutionOptions(threads, !noCaches))) {
+        new ConformanceTarget(new ExecutionOptions(threads, !noCaches, engine))) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         out.write(target.answer(line));
         out.write('\n');

@@ -15,6 +15,7 @@ import java.util.function.IntSupplier;
 import kestrel.crypto.Hash;
 import kestrel.execution.BuildResult.LeftOut;
 import kestrel.execution.host.BlockContext;
+import kestrel.execution.host.ProgramCache;
 import kestrel.execution.speculation.Candidates;
 import kestrel.execution.speculation.SpeculatedTransaction;
 import kestrel.execution.speculation.SpeculationPipeline;
@@ -43,12 +44,13 @@ public final class BlockBuilder {
       BlockContext context,
       Authorship turn,
       CallSession session,
+      ProgramCache programs,
       BiFunction<List<Transaction>, Candidates, SpeculationPipeline> tryAhead) {
     this.context = context;
     this.turn = turn;
     this.tryAhead = tryAhead;
     try {
-      run = new BlockRun(context, turn, session);
+      run = new BlockRun(context, turn, session, programs);
     } catch (Rejection rejection) {
       failedBegin = rejection.verdict();
     }

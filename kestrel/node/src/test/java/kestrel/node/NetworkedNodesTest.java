@@ -324,7 +324,7 @@ class NetworkedNodesTest {
   @Test
   void aNodeThatRejectsAFinalizedBlockStopsAndReportsItEvenAfterARestart() {
     TestNode liar = network.add(Map.of());
-    Header wrong = finalizeAWrongRoot(liar.config);
+    Header wrong = finalizeAWrongRoot(network, liar.config);
     liar.start();
     TestNode node = network.start();
     network.runUntil(() -> node.overview().divergence() != null);
@@ -345,7 +345,7 @@ class NetworkedNodesTest {
   @Test
   void aRejectionCountsOnlyOnceConfirmedAndTheImportThreadDoesNotWaitForThat() {
     TestNode liar = network.add(Map.of());
-    finalizeAWrongRoot(liar.config);
+    finalizeAWrongRoot(network, liar.config);
     liar.start();
     TestNode node = network.start();
     node.threads().stick(NodeThread.CONFIRM);
@@ -368,7 +368,7 @@ class NetworkedNodesTest {
   }
 
   /** Writes into a node's store what a quorum with a bug would have finalized. */
-  private Header finalizeAWrongRoot(Config config) {
+  static Header finalizeAWrongRoot(TestNetwork network, Config config) {
     Header genesis = network.genesis;
     List<SigningKey> keys = keys();
     try (Blockchain chain = config.openChain()) {

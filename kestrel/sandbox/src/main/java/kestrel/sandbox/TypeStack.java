@@ -33,6 +33,10 @@ final class TypeStack {
     this.in = in;
   }
 
+  int height() {
+    return operands.size();
+  }
+
   int maxHeight() {
     return maxHeight;
   }

@@ -3,6 +3,7 @@ package kestrel.sandbox;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A module that obeys P1 to P6. Parsing is the only way to get one. */
@@ -14,7 +15,8 @@ public final class WasmModule {
   record Memory(int pages, int heapBase, List<Data> data) {}
 
   /**
-   * @param operand a constant, an offset, an index or a label's depth
+   * @param operand a constant, an offset, an index or a label's depth; for a block, the operands
+   *     below it
    * @param result what a block yields
    * @param labels the depths in a {@code br_table}, with the default last
    */
@@ -27,18 +29,16 @@ public final class WasmModule {
   /**
    * @param locals with the parameters first
    * @param maxOperands the greatest height of the operand stack
+   * @param onlyTraps H7: no locals, {@code unreachable} and {@code end}, in a byte each
+   * @param code for {@link #read}, since all of a module's instructions would take too much memory
    */
   record Body(
       FunctionType type,
       List<ValueType> locals,
       int sizeBytes,
       int maxOperands,
-      List<Instruction> instructions) {
-    /** H7: no locals, {@code unreachable} and {@code end}, in a byte each. */
-    boolean onlyTraps() {
-      return sizeBytes == 3 && instructions.getFirst().op() == Op.UNREACHABLE;
-    }
-  }
+      boolean onlyTraps,
+      WasmReader code) {}
 
   private final Declarations declared;
   private final List<Body> bodies;
@@ -68,7 +68,7 @@ public final class WasmModule {
    * @throws InvalidProgramException with the first flaw found
    */
   public static WasmModule parse(byte[] code) {
-    return new ModuleParser().parse(code);
+    return new ModuleParser().parse(code.clone());
   }
 
   public static boolean isValid(byte[] code) {
@@ -115,6 +115,10 @@ public final class WasmModule {
 
   List<Body> bodies() {
     return bodies;
+  }
+
+  void read(Body body, Consumer<Instruction> each) {
+    new BodyParser(declared, body.type(), body.code().copy()).parse(each);
   }
 
   Memory memory() {

@@ -6,7 +6,8 @@
  * bytes are a valid program, and names the {@link kestrel.sandbox.Flaw} if not. {@link
  * kestrel.sandbox.Program#compile} turns a valid module into JVM classes, which cannot fail: the
  * limits of P6 are what make every function fit a JVM method. {@link kestrel.sandbox.Program#call}
- * runs one entry on a fresh {@link kestrel.sandbox.Instance}.
+ * runs one entry on a fresh {@link kestrel.sandbox.Instance}. An {@link
+ * kestrel.sandbox.Interpreter} can take the compiler's place, for a second opinion.
  *
  * <p>A program can reach nothing but its instance and its {@link kestrel.sandbox.Host}, because the
  * compiler emits no other reference, and the JVM verifies what it emits. Fuel bounds its time, 256

@@ -24,7 +24,7 @@ public record DivergenceReport(Witness witness, ExecutionTrace execution) {
         summary().put("set_id", setId).put("justification", Hex.encode(justification.encode())));
   }
 
-  /** Of a block that this node accepts and its partner refuses. */
+  /** Of a block that this node accepts and its partner refuses, or on which its engines differ. */
   public void writeDisputed(Path file) throws IOException {
     write(file, summary());
   }

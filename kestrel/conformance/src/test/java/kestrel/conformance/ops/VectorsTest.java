@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.conformance.compare.SpecVector;
 import kestrel.execution.ExecutionOptions;
+import kestrel.sandbox.WasmEngine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -34,6 +36,13 @@ class VectorsTest {
   @MethodSource("files")
   void passWithNeither(Path file) throws IOException {
     assertThat(failures(file, new ExecutionOptions(1, false))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"calls", "hosts", "witnesses", "stake"})
+  void passOnTheInterpreter(String name) throws IOException {
+    Path file = Path.of(System.getProperty("repository.root"), "spec/vectors", name + ".jsonl");
+    assertThat(failures(file, new ExecutionOptions(1, true, WasmEngine.INTERPRETER))).isEmpty();
   }
 
   private static List<String> failures(Path file, ExecutionOptions options) throws IOException {

@@ -12,6 +12,7 @@ import kestrel.crypto.Hash;
 import kestrel.protocol.LocalFault;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.Program;
+import kestrel.sandbox.WasmEngine;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
 
@@ -22,27 +23,28 @@ import org.jspecify.annotations.Nullable;
 public final class ProgramCache {
   public static final byte[] CODE = ":code".getBytes(US_ASCII);
   static final byte[] NEXT_CODE = ":code:next".getBytes(US_ASCII);
-  public static final ProgramCache UNCACHED = new ProgramCache(0, Substitutes.NONE);
 
   private final int capacity;
   private final Substitutes substitutes;
+  private final WasmEngine engine;
 
   /** By recent use, oldest first: a new program must never lose its place to a retired one. */
   private final LinkedHashMap<Hash, Slot> slots = new LinkedHashMap<>(16, 0.75f, true);
 
   /** Lets threads that want the same program wait for one compilation, and nobody else. */
-  private static final class Slot {
+  private final class Slot {
     private @Nullable Program program;
 
     synchronized Program fill(Supplier<byte[]> code) {
       if (program == null) {
-        program = Program.compile(code.get());
+        program = Program.of(code.get(), engine);
       }
       return program;
     }
   }
 
-  public ProgramCache(int capacity, Substitutes substitutes) {
+  public ProgramCache(int capacity, Substitutes substitutes, WasmEngine engine) {
+    this.engine = engine;
     this.substitutes = substitutes;
     this.capacity = capacity;
   }

@@ -1,5 +1,6 @@
 package kestrel.execution.speculation;
 
+import kestrel.sandbox.WasmEngine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +26,7 @@ class SpeculationPoolTest {
 
   private final SpeculationPool scouts =
       new SpeculationPool(
-          1, new ProgramCache(1, Substitutes.NONE), SignatureCache.UNCACHED, 1 << 20);
+          1, new ProgramCache(1, Substitutes.NONE, WasmEngine.COMPILER), SignatureCache.UNCACHED, 1 << 20);
 
   @Test
   void aPooledTrialServesEveryChildOfItsHeadAndNoOtherBlock() {

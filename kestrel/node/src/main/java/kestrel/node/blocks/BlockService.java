@@ -1,8 +1,10 @@
 package kestrel.node.blocks;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -27,6 +29,7 @@ import kestrel.execution.Rule;
 import kestrel.execution.Verdict;
 import kestrel.execution.speculation.Candidates;
 import kestrel.node.activity.BlockLog;
+import kestrel.node.divergence.SecondOpinion;
 import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
@@ -60,6 +63,7 @@ public final class BlockService {
   private final BlockTimes times;
   private final Clock clock;
   private final Reasons reasons;
+  private final SecondOpinion secondOpinion;
   private final Consumer<Event> events;
   private final Executor importing;
   private final Executor confirming;
@@ -70,6 +74,9 @@ public final class BlockService {
 
   /** How many lists of dropped blocks the disk has yet to delete. */
   private final AtomicInteger forgetting = new AtomicInteger();
+
+  /** The blocks that wait for {@link #confirm}, with whether each has been backed (F10). */
+  private final Map<Hash, Boolean> suspects = new ConcurrentHashMap<>();
 
   private record Drafted(BuildResult.Draft draft, long startedMillis, long builtMillis) {}
 
@@ -84,7 +91,9 @@ public final class BlockService {
       Clock clock,
       Threads threads,
       Reasons reasons,
+      SecondOpinion secondOpinion,
       Consumer<Event> events) {
+    this.secondOpinion = secondOpinion;
     this.store = chain.store();
     this.importer = chain.importer();
     this.blocks = chain.blocks();
@@ -135,6 +144,9 @@ public final class BlockService {
 
   /** For the consensus thread, after each event. */
   public void follow(Consensus consensus) {
+    if (!suspects.isEmpty()) {
+      suspects.replaceAll((hash, wasBacked) -> wasBacked || consensus.isBacked(hash));
+    }
     Effect.Build likely = consensus.likelyBuild();
     if (!Objects.equals(likely, lastLikely)) {
       lastLikely = likely;
@@ -203,6 +215,7 @@ public final class BlockService {
         announce("Imported", block, clock.timerMillis() - startedMillis);
       }
       case ImportResult.Executed(Verdict.Rejected suspicion, Key author) -> {
+        suspects.put(header.hash(), false);
         events.accept(new Event.Suspected(header.hash(), suspicion.explanation()));
         confirming.execute(() -> confirm(header, author, suspicion));
       }
@@ -216,10 +229,16 @@ public final class BlockService {
   /** Consensus hears nothing of a rejection before this. Only the header has waited in memory. */
   private void confirm(Header header, Key author, Verdict.Rejected suspicion) {
     Block block = blocks.block(header.hash());
-    if (block == null
-        || importer.confirm(block, author, suspicion) instanceof ImportResult.Orphaned) {
+    boolean isOrphaned =
+        block == null
+            || importer.confirm(block, author, suspicion) instanceof ImportResult.Orphaned;
+    boolean isBacked = Objects.equals(suspects.remove(header.hash()), true);
+    if (isOrphaned) {
       reasons.dropped(Drop.BLOCK_ORPHANED, header);
       return;
+    }
+    if (isBacked) {
+      secondOpinion.confirm(header, suspicion);
     }
     log.warn("Rejected {} by rule {}: {}", header, suspicion.rule(), suspicion.detail());
     events.accept(new Event.Executed(header.hash(), false));

@@ -45,6 +45,7 @@ public final class DivergenceService {
   private final Blockchain chain;
   private final Path evidenceFolder;
   private final Threads threads;
+  private final SecondOpinion secondOpinion;
   private volatile @Nullable Header suspected;
   private volatile Divergence.@Nullable Summary summary;
   private volatile @Nullable String conflict;
@@ -57,10 +58,15 @@ public final class DivergenceService {
     this.threads = threads;
     this.chain = chain;
     this.evidenceFolder = data.resolve("evidence");
+    secondOpinion = new SecondOpinion(chain, evidenceFolder);
     if (Files.exists(conflictFile())) {
       isConflictAtStake = wasSavedAsAtStake();
       reportConflict();
     }
+  }
+
+  public SecondOpinion secondOpinion() {
+    return secondOpinion;
   }
 
   /** D4: the file that proves conflicting finality. */
@@ -76,7 +82,8 @@ public final class DivergenceService {
   /** D2's alarm lasts until finality has gone past the block by another way. */
   public boolean isAlarmed() {
     Header block = suspected;
-    return block != null && block.number() > chain.store().finalized().number();
+    return secondOpinion.hasDiffered()
+        || (block != null && block.number() > chain.store().finalized().number());
   }
 
   public Divergence.@Nullable Summary summary() {
@@ -95,6 +102,9 @@ public final class DivergenceService {
             + " finality may stall. This node carries on with its own chain.",
         alarm.members(),
         alarm.rejected());
+    threads
+        .executor(NodeThread.CONFIRM)
+        .execute(() -> secondOpinion.confirm(alarm.rejected(), null));
   }
 
   /** It runs the program, so it is not for the thread that signs. */
@@ -141,7 +151,8 @@ public final class DivergenceService {
   private void confirm(Effect.Diverged diverged) {
     Verdict.Rejected verdict = rejectionOf(diverged.rejected());
     if (verdict == null) {
-      throw new IllegalStateException(diverged.rejected() + " was rejected, but is valid now");
+      secondOpinion.confirm(diverged.rejected(), null);
+      throw new LocalFault(diverged.rejected() + " was rejected, but is valid now");
     }
     Divergence found =
         new Divergence(
@@ -376,6 +387,7 @@ public final class DivergenceService {
         throw new LocalFault(block.header() + " cannot be executed again: " + result);
       }
       if (verdict instanceof Verdict.Rejected rejected) {
+        secondOpinion.confirm(block.header(), rejected);
         return rejected;
       }
     }

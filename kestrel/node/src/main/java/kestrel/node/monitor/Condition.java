@@ -56,7 +56,7 @@ public enum Condition {
       "Validators that are seated, or whose stake is locked, have finalized another chain. Rely on no answer until you know which chain the network keeps. See docs/operating.md."),
   ALARM(
       true,
-      "Others accept a block that this node rejects. One client has a bug: see the log and kestrel status."),
+      "Others accept a block that this node rejects, or its own two engines differed on one. One client has a bug: see the log and kestrel status."),
   WRONG_CLOCK(
       true,
       "This node's clock has jumped, or differs from most of its peers'. Check the machine's time service."),
