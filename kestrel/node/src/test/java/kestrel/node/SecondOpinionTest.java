@@ -1,6 +1,5 @@
 package kestrel.node;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +18,6 @@ import kestrel.execution.Verdict;
 import kestrel.node.divergence.DivergenceService;
 import kestrel.node.divergence.SecondOpinion;
 import kestrel.node.loop.NodeThread;
-import kestrel.node.monitor.Condition;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Justification;
@@ -108,9 +106,9 @@ class SecondOpinionTest {
           .isInstanceOf(LocalFault.class)
           .hasMessageContaining("the interpreter finds it valid");
       assertThat(node.chain().store().divergence()).isNull();
-      assertThat(restarted(network, node)).isEqualTo(Condition.ALARM);
+      assertThat(isAlarmedAfterARestart(node)).isTrue();
       Files.delete(node.config.data().resolve("evidence/engines-differ.json"));
-      assertThat(restarted(network, node)).isNotEqualTo(Condition.ALARM);
+      assertThat(isAlarmedAfterARestart(node)).isFalse();
     }
   }
 
@@ -136,10 +134,9 @@ class SecondOpinionTest {
     return bad;
   }
 
-  private static Condition restarted(TestNetwork network, TestNode node) {
+  private static boolean isAlarmedAfterARestart(TestNode node) {
     node.kill();
     node.start();
-    network.runSlots(2);
-    return requireNonNull(node.overview().condition());
+    return node.rpc().call("tessera_status").required("alarm").asBoolean();
   }
 }
