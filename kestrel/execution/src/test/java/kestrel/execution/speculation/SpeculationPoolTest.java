@@ -1,6 +1,5 @@
 package kestrel.execution.speculation;
 
-import kestrel.sandbox.WasmEngine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.sandbox.NonceProgram;
+import kestrel.sandbox.WasmEngine;
 import kestrel.trie.KeyValue;
 import kestrel.trie.State;
 import org.junit.jupiter.api.Test;
@@ -26,7 +26,10 @@ class SpeculationPoolTest {
 
   private final SpeculationPool scouts =
       new SpeculationPool(
-          1, new ProgramCache(1, Substitutes.NONE, WasmEngine.COMPILER), SignatureCache.UNCACHED, 1 << 20);
+          1,
+          new ProgramCache(1, Substitutes.NONE, WasmEngine.COMPILER),
+          SignatureCache.UNCACHED,
+          1 << 20);
 
   @Test
   void aPooledTrialServesEveryChildOfItsHeadAndNoOtherBlock() {
