@@ -60,7 +60,8 @@ class WaitLimitTest extends RecordsFixture {
   void aGapOfAnyLengthCanBeFilledAndAReportAlwaysPasses() {
     offer(sentBy(WALLET, 200, 0));
     floodUntilRefused();
-    assertThat(IntStream.range(0, 200)).allMatch(i -> submit(sentBy(WALLET, i, 0), FLOOD).isTaken());
+    assertThat(IntStream.range(0, 200))
+        .allMatch(i -> submit(sentBy(WALLET, i, 0), FLOOD).isTaken());
     assertThat(submit(sentBy(WALLET, 201, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
     chain.hasNames = false;
     assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
