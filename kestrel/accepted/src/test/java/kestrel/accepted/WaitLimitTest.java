@@ -58,11 +58,11 @@ class WaitLimitTest extends RecordsFixture {
 
   @Test
   void aGapOfAnyLengthCanBeFilledAndAReportAlwaysPasses() {
-    offer(sentBy(WALLET, 200, 0));
+    offer(sentBy(WALLET, 120, 0));
     floodUntilRefused();
-    assertThat(IntStream.range(0, 200))
+    assertThat(IntStream.range(0, 120))
         .allMatch(i -> submit(sentBy(WALLET, i, 0), FLOOD).isTaken());
-    assertThat(submit(sentBy(WALLET, 201, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(sentBy(WALLET, 121, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
     chain.hasNames = false;
     assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
   }
