@@ -226,6 +226,19 @@ const DRAWING: Stories = {
     return s.finalize(rival, 1, { claims: [s.claim(4, 1, SECOND)] });
   },
 
+  "S7.1: a claim that is drawn again after another is sent at once": (s, genesis) => {
+    const [blocks, rival] = [s.chain(genesis, 1, 65), s.child(genesis, 66)];
+    const [first, second] = [1, 65].map((base) => s.claim(0, base));
+    s.start({ own: [0], now: timeOf(70), log: { term: NO_TERM } }, { signed: s.asks([0], 70) });
+    s.valid(blocks[0]).heartbeats(s.beats([1, 2], 70));
+    s.tick(70, 2 * T, drawing(s, 70, first, { head: blocks[0] }));
+    s.tick(71, 3 * T, drawing(s, 71, first, { head: blocks[0] }));
+    s.valid(...blocks.slice(1, 64), rival);
+    s.give(blocks[64], "valid", drawing(s, 71, second, { head: blocks[64] }));
+    s.tick(72, 3 * T, drawing(s, 72, second, { head: blocks[64] }));
+    return s.finalize(rival, 1, drawing(s, 72, first, { head: rival }));
+  },
+
   "S13.2: but not while the head's chain counts it": (s, genesis) => {
     const echoing = s.claiming(genesis, 1, 4, 0);
     candidate(s, 70).valid(...s.chain(echoing, 2, 65).toReversed());
