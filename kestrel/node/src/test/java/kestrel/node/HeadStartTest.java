@@ -5,7 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
+import kestrel.node.activity.Activity;
+import kestrel.node.blocks.BlockService;
+import kestrel.node.loop.SteppedThreads;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import kestrel.execution.BuildResult;
 import kestrel.execution.host.ProgramCache;
 import kestrel.protocol.block.Block;
@@ -68,6 +77,49 @@ class HeadStartTest {
 
     assertThat(transactions(block)).hasSize(2000);
     assertThat(lateIn(block)).hasSize(1050).doesNotContain(transactions(block).getFirst());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 1510", "700, 700"})
+  void aHeadStartThatHoldsMoreThanTheEngineThenAllowsIsDropped(int allowed, int expected) {
+    long slot = parent.slot() + 1;
+    long dueMillis = network.genesis.params().slotStartMillis(slot);
+    SteppedThreads threads = new SteppedThreads(dueMillis - TestNetwork.SLOT_MILLIS);
+    List<Event> events = new ArrayList<>();
+    BlockService service =
+        new BlockService(
+            node.chain(),
+            node.pool(),
+            (_, _) -> Optional.empty(),
+            threads,
+            threads,
+            new Activity(),
+            events::add);
+    early.flood(node, 1500);
+    service.expect(order(slot, 2000));
+    while (threads.wallMillis() < dueMillis) {
+      threads.runAll();
+      threads.advance(1);
+    }
+    late.flood(node, 10, 5);
+
+    service.build(order(slot, allowed));
+    threads.runAll();
+
+    Event.Built built = (Event.Built) events.getLast();
+    List<Transaction> body = built.body().transactions();
+    assertThat(body).hasSize(expected);
+    // The late ones rank higher, so they are last only in a block that was begun without them.
+    assertThat(late.hasSigned(body.getLast())).isEqualTo(allowed == 2000);
+    var atOnce =
+        (BuildResult.Draft)
+            node.chain().importer().build(parent, slot, 0, TestNetwork.key(0), body);
+    assertThat(built.header()).isEqualTo(atOnce.header());
+  }
+
+  private Effect.Build order(long slot, int allowed) {
+    return new Effect.Build(
+        parent, slot, 0, TestNetwork.key(0), allowed, Effect.Build.Source.WHOLE_POOL);
   }
 
   private void runUntilShortOfTheSlot(long leadMillis) {

@@ -135,7 +135,11 @@ public final class BlockService {
 
   /** For the consensus thread, after each event. */
   public void follow(Consensus consensus) {
-    Effect.Build likely = consensus.likelyBuild();
+    expect(consensus.likelyBuild());
+  }
+
+  /** What the engine will probably ask for in the next slot, if anything. */
+  public void expect(Effect.@Nullable Build likely) {
     if (!Objects.equals(likely, lastLikely)) {
       lastLikely = likely;
       headStart.expect(likely);
