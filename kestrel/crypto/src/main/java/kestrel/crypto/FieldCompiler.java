@@ -29,6 +29,9 @@ final class FieldCompiler {
   /** Carries run from every fourth limb at once, since each must wait for the last. */
   private static final int CARRY_RUN = 4;
 
+  /** With the twelve sums and one limb of g, so many limbs of f fill AVX2's 16 registers. */
+  private static final int ROWS_AT_ONCE = 3;
+
   private FieldCompiler() {}
 
   static Field.Kernels compile() {
@@ -66,20 +69,26 @@ final class FieldCompiler {
         });
   }
 
+  /** Left to itself, the JIT holds both operands in registers, and the sums on the stack. */
   private static void multiply(VectorCode code) {
-    Value wrap = code.constant(WRAP);
-    Value[] g = limbs(j -> code.load(2, j));
-    Value first = code.load(1, 0);
-    Value[] product = limbs(j -> first.times(g[j]));
-    for (int i = 1; i < LIMBS; i++) {
-      Value f = code.load(1, i);
-      Value wrapped = f.times(wrap);
+    Value[] product = new Value[LIMBS];
+    for (int first = 0; first < LIMBS; first += ROWS_AT_ONCE) {
+      Value[] f = new Value[LIMBS];
       for (int j = 0; j < LIMBS; j++) {
-        int k = (i + j) % LIMBS;
-        product[k] = product[k].plusProduct(i + j < LIMBS ? f : wrapped, g[j]);
+        Value g = code.load(2, j);
+        for (int i = first; i < first + ROWS_AT_ONCE; i++) {
+          if (j == 0) {
+            f[i] = code.load(1, i);
+          } else if (i + j == LIMBS) {
+            f[i] = f[i].times(code.constant(WRAP));
+          }
+          int k = (i + j) % LIMBS;
+          product[k] = product[k] == null ? f[i].times(g) : product[k].plusProduct(f[i], g);
+        }
+        code.fence();
       }
     }
-    carryAndStore(code, product, wrap);
+    carryAndStore(code, product, code.constant(WRAP));
   }
 
   private static void square(VectorCode code) {

@@ -1,5 +1,7 @@
 package kestrel.crypto;
 
+import static java.lang.constant.ConstantDescs.CD_VarHandle;
+import static java.lang.constant.ConstantDescs.MTD_void;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -70,6 +72,14 @@ record VectorCode(CodeBuilder code, int lanes) {
     species().loadConstant(value);
     code.invokestatic(DOUBLES, "broadcast", MethodTypeDesc.of(DOUBLES, SPECIES, CD_double));
     return new Value();
+  }
+
+  /**
+   * Makes the JIT load again what is read after this, and not keep it in a register. On x86 it is
+   * no instruction.
+   */
+  void fence() {
+    code.invokestatic(CD_VarHandle, "loadLoadFence", MTD_void);
   }
 
   private CodeBuilder species() {
