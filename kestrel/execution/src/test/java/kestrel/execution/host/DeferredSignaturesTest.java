@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class DeferredSignaturesTest {
   @Test
   void settlingNamesTheCallersWithABadSignatureWhoThenGetTheTruth() {
-    SignatureCache cache = new SignatureCache(new TwoGenerationCache<>(100_000));
+    SignatureCache cache = new SignatureCache(new AnswerTable(100_000));
     SigningKey secret = SigningKey.fromSeed(new byte[32]);
     byte[] key = secret.key().toBytes();
     byte[] signature = secret.sign(new byte[1]).toBytes();

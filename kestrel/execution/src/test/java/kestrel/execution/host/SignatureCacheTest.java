@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class SignatureCacheTest {
   @Test
   void aRememberedAnswerIsOnlyForTheSameKeyMessageAndSignature() {
-    SignatureCache signatures = new SignatureCache(new TwoGenerationCache<>(800));
+    SignatureCache signatures = new SignatureCache(new AnswerTable(800));
     SigningKey secret = SigningKey.fromSeed(new byte[32]);
     byte[] key = secret.key().toBytes();
     byte[] stranger = SigningKey.fromSeed(key).key().toBytes();
