@@ -83,7 +83,14 @@ final class BodyRebuilder {
       }
       return;
     }
-    Draft draft = fillIn(header, entries);
+    List<@Nullable Transaction> found = new ArrayList<>(entries.size());
+    entries.forEach(entry -> found.add(resolve(entry)));
+    // The root proves more than the entries' checks do, which only show where a body is wrong.
+    if (isTaken(peer, header, found)) {
+      blocks.put(header.hash(), new Spent());
+      return;
+    }
+    Draft draft = withoutMistakes(header, entries, found);
     if (draft.gaps.isEmpty() || !isWithinLimits(draft)) {
       blocks.put(header.hash(), new Spent());
       complete(peer, header, draft, lookup);
@@ -154,11 +161,9 @@ final class BodyRebuilder {
         });
   }
 
-  private Draft fillIn(Header header, List<Announce.Entry> entries) {
-    Draft draft = new Draft(new ArrayList<>(entries.size()), new ArrayList<>());
-    for (Announce.Entry entry : entries) {
-      draft.found.add(resolve(entry));
-    }
+  private static Draft withoutMistakes(
+      Header header, List<Announce.Entry> entries, List<@Nullable Transaction> found) {
+    Draft draft = new Draft(found, new ArrayList<>());
     List<Transaction> present = new ArrayList<>(draft.found);
     present.removeIf(Objects::isNull);
     Iterator<Announce.ShortId> ids = Announce.ShortId.ofAll(header.hash(), present).iterator();
@@ -191,17 +196,20 @@ final class BodyRebuilder {
   }
 
   private void complete(Peer peer, Header header, Draft draft, Lookup lookup) {
-    if (!intake.wantsBody(header.hash())) {
-      return;
-    }
-    if (!draft.found.contains(null) && intake.body(new Block(header, new Body(draft.found)))) {
-      sources.wasFirst(peer);
-      context.settle();
-    } else {
+    if (intake.wantsBody(header.hash()) && !isTaken(peer, header, draft.found)) {
       // Short ids can collide, so even now the peer may be honest, and have the whole body.
       lookup.failed(peer);
       lookup.renew(peer);
     }
+  }
+
+  private boolean isTaken(Peer peer, Header header, List<@Nullable Transaction> found) {
+    if (found.contains(null) || !intake.body(new Block(header, new Body(found)))) {
+      return false;
+    }
+    sources.wasFirst(peer);
+    context.settle();
+    return true;
   }
 
   private Map<Hash, Step> stepsOf(Peer peer) {
