@@ -27,9 +27,25 @@ public record PeerService(
     StoredChain chain,
     Threads threads,
     Reasons reasons,
-    Consumer<Event> events) {
+    Consumer<Event> events,
+    VoteChecks votes) {
   private static final Logger log = LoggerFactory.getLogger(PeerService.class);
   private static final LogAllowance DROPS = new LogAllowance();
+
+  public PeerService(
+      PeerNetwork transport,
+      StoredChain chain,
+      Threads threads,
+      Reasons reasons,
+      Consumer<Event> events) {
+    this(
+        transport,
+        chain,
+        threads,
+        reasons,
+        events,
+        new VoteChecks(threads.executor(NodeThread.VERIFY), events));
+  }
 
   public void dial(Effect.Dial dial) {
     transport.dial(dial.address(), dial.mayBePrivate(), dial.spared());
@@ -63,6 +79,10 @@ public record PeerService(
   }
 
   public void verify(Effect.Verify verify) {
+    if (verify.check() instanceof SignatureCheck.OfVotes check) {
+      votes.add(check);
+      return;
+    }
     NodeThread thread =
         verify.check() instanceof SignatureCheck.OfJustification
             ? NodeThread.JUSTIFY
