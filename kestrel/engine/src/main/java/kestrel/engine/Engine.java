@@ -107,6 +107,28 @@ public final class Engine {
   }
 
   public List<Effect> handle(Event event, long timerMillis) {
+    dispatch(event, timerMillis);
+    return finish();
+  }
+
+  /**
+   * The first half of {@link #handle}, with the effects so far. More events may be taken before
+   * {@link #finish}, which must come before the driver sleeps.
+   */
+  public List<Effect> take(Event event, long timerMillis) {
+    dispatch(event, timerMillis);
+    return protocol.effectsSoFar();
+  }
+
+  /** Tells peers of what the events have changed, and does all else that is due. */
+  public List<Effect> finish() {
+    List<Effect> effects = protocol.finish();
+    invariants.check(
+        consensus.checkpoint().header().id(), consensus.position(), consensus.head().number());
+    return effects;
+  }
+
+  private void dispatch(Event event, long timerMillis) {
     boolean isDue = !hasStarted || timerMillis >= consensus.wakeMillis();
     consensus.tick(timerMillis);
     protocol.begin(timerMillis);
@@ -150,10 +172,6 @@ public final class Engine {
       case Event.Finalized done -> complete(() -> finalized(done));
       case Event.OfPair _ -> complete(() -> arrived(arrivals));
     }
-    List<Effect> effects = protocol.finish();
-    invariants.check(
-        consensus.checkpoint().header().id(), consensus.position(), consensus.head().number());
-    return effects;
   }
 
   /** When a tick is next due, which may be in the past. Every event can change it. */

@@ -167,6 +167,10 @@ public final class MessageRouter {
     return context.takeEffects();
   }
 
+  List<Effect> effectsSoFar() {
+    return context.takeEffects();
+  }
+
   public long wakeMillis() {
     return context.wakeMillis();
   }

@@ -1,5 +1,10 @@
 package kestrel.node.loop;
 
+import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.Votes;
+import kestrel.engine.api.SignatureCheck;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Queue;
@@ -22,6 +27,9 @@ public final class EventLoop {
 
   /** The two clocks are read one after the other, and round apart. */
   private static final long NOISE_MILLIS = 3;
+
+  /** It bounds how long a vote waits to be passed on, behind the gossip that came after it. */
+  private static final int LONGEST_RUN = 16;
 
   private final Engine engine;
   private final Clock clock;
@@ -54,20 +62,51 @@ public final class EventLoop {
     return threads.call(NodeThread.CONSENSUS, () -> question.apply(engine));
   }
 
-  /** Drives the engine from now on. {@code handled} hears of an event after its effects. */
+  /** Drives the engine from now on. {@code handled} hears of an event after its own effects. */
   public void start(Consumer<Effect> carryOut, Consumer<Event> handled) {
-    Consumer<Event> handle =
-        event -> {
-          engine.handle(event, clock.timerMillis()).forEach(carryOut);
-          handled.accept(event);
-        };
-    begin(event -> {
+    begin(first -> {
       if (hasWallClockMoved()) {
-        handle.accept(new Event.WallClockMoved(wallOffsetMillis));
+        Event moved = new Event.WallClockMoved(wallOffsetMillis);
+        engine.handle(moved, clock.timerMillis()).forEach(carryOut);
+        handled.accept(moved);
       }
-      handle.accept(event);
+      Event event = first;
+      if (isOwnWork(event)) {
+        engine.handle(event, clock.timerMillis()).forEach(carryOut);
+      } else {
+        // A block begins to execute while it is still being listed for peers.
+        engine.take(event, clock.timerMillis()).forEach(carryOut);
+        for (int taken = 1; nextInRun(event, taken) instanceof Event next; taken++) {
+          handled.accept(event);
+          event = next;
+          engine.take(event, clock.timerMillis()).forEach(carryOut);
+        }
+        engine.finish().forEach(carryOut);
+      }
+      handled.accept(event);
       scheduleTick();
     });
+  }
+
+  /**
+   * Finishing costs more than most gossip does, so gossip that has piled up shares it. Nothing
+   * waits for more to come.
+   */
+  private @Nullable Event nextInRun(Event last, int taken) {
+    return taken < LONGEST_RUN && isGossip(last) && ownWork.isEmpty() ? inbox.poll() : null;
+  }
+
+  private static boolean isGossip(Event event) {
+    return switch (event) {
+      case Event.Received received ->
+          switch (received.message()) {
+            case Votes _, HaveTransactions _, WantTransactions _, Transactions _ -> true;
+            default -> false;
+          };
+      case Event.Checked checked -> checked.check() instanceof SignatureCheck.OfVotes;
+      case Event.Pooled _, Event.Unpooled _, Event.Admitted _ -> true;
+      default -> false;
+    };
   }
 
   private void begin(Consumer<Event> handle) {

@@ -1,5 +1,7 @@
 package kestrel.node.loop;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +42,33 @@ class EventLoopTest {
     List<Event> order = List.of(handled.take(), handled.take());
     threads.stop();
     assertThat(order).containsExactly(own, ofPeer);
+  }
+
+  @Test
+  void gossipThatHasPiledUpIsTakenInRunsOfSixteenThatOwnWorkEnds() {
+    SteppedThreads stepped = new SteppedThreads();
+    EventLoop piled = new EventLoop(Engines.alone(), stepped, stepped);
+    List<Event> handled = new ArrayList<>();
+    Event own = new Event.Executed(Hash.ZERO, true);
+    piled.start(
+        _ -> {},
+        event -> {
+          handled.add(event);
+          if (event.equals(new Event.Admitted(-18))) {
+            piled.post(own);
+          }
+        });
+    stepped.runAll();
+    handled.clear();
+    List<Event> gossip = IntStream.range(0, 24).<Event>mapToObj(i -> new Event.Admitted(-i)).toList();
+    gossip.forEach(piled::post);
+
+    stepped.step(NodeThread.CONSENSUS);
+    assertThat(handled).hasSize(16);
+
+    stepped.runAll();
+    assertThat(handled.indexOf(own)).isBetween(19, 20);
+    assertThat(handled).filteredOn(Event.Admitted.class::isInstance).isEqualTo(gossip);
   }
 
   @Test
