@@ -27,8 +27,9 @@ public record Blockchain(
             store, new BlockExecutor(new ExecutionOptions(threads, true), substitutes));
     HighestFinalized highest = new HighestFinalized(data, store);
     highest.follow();
-    return new Blockchain(
-        store, importer, new RecentBlockCache(store, importer), new BlockTimes(), highest);
+    RecentBlockCache blocks = new RecentBlockCache(store, importer);
+    store.indexThrough(blocks::block);
+    return new Blockchain(store, importer, blocks, new BlockTimes(), highest);
   }
 
   /** F, with the set that is current there. */

@@ -257,6 +257,11 @@ public final class Store implements AutoCloseable {
     return upkeep.findLately(hash);
   }
 
+  /** The indexes ask this for their blocks, which spares them decoding and hashing each again. */
+  public void indexThrough(Function<Hash, @Nullable Block> cache) {
+    upkeep.indexThrough(cache);
+  }
+
   /** The function gives each transaction's key for {@link #findNonce}, or null if it has none. */
   public void indexNoncesWith(Function<Block, List<@Nullable Hash>> keysOf) {
     upkeep.indexNoncesWith(keysOf);

@@ -37,6 +37,11 @@ public record Body(List<Transaction> transactions) implements Encodable {
     out.list(transactions, ScaleWriter::put);
   }
 
+  @Override
+  public byte[] encode() {
+    return new ScaleWriter(Math.toIntExact(encodedLength())).put(this).toBytes();
+  }
+
   public int size() {
     return transactions.size();
   }

@@ -105,6 +105,10 @@ public final class BlockUpkeep implements AutoCloseable {
             : null);
   }
 
+  public void indexThrough(Function<Hash, @Nullable Block> cache) {
+    indexing.readThrough(cache);
+  }
+
   public void spareFrom(LongSupplier number) {
     oldestNeeded = number;
   }
