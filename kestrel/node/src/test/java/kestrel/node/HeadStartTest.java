@@ -10,13 +10,12 @@ import java.util.List;
 import java.util.Optional;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
-import kestrel.node.activity.Activity;
-import kestrel.node.blocks.BlockService;
-import kestrel.node.loop.SteppedThreads;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import kestrel.execution.BuildResult;
 import kestrel.execution.host.ProgramCache;
+import kestrel.node.activity.Activity;
+import kestrel.node.blocks.BlockService;
+import kestrel.node.divergence.SecondOpinion;
+import kestrel.node.loop.SteppedThreads;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -26,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HeadStartTest {
   private final TestWallet early = new TestWallet(1);
@@ -81,7 +82,8 @@ class HeadStartTest {
 
   @ParameterizedTest
   @CsvSource({"2000, 1510", "700, 700"})
-  void aHeadStartThatHoldsMoreThanTheEngineThenAllowsIsDropped(int allowed, int expected) {
+  void aHeadStartThatHoldsMoreThanTheEngineThenAllowsIsDropped(
+      int allowed, int expected, @TempDir Path evidence) {
     long slot = parent.slot() + 1;
     long dueMillis = network.genesis.params().slotStartMillis(slot);
     SteppedThreads threads = new SteppedThreads(dueMillis - TestNetwork.SLOT_MILLIS);
@@ -94,6 +96,7 @@ class HeadStartTest {
             threads,
             threads,
             new Activity(),
+            new SecondOpinion(node.chain(), evidence),
             events::add);
     early.flood(node, 1500);
     service.expect(order(slot, 2000));

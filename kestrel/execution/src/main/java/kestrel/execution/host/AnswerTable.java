@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The latest answers of yes or no, by the hash of the question. Any thread may use it.
  *
  * <p>A question has one bucket, which forgets its oldest. An answer is wanted once or twice, soon
- * after it is made, so favouring what was often used would keep just the wrong ones. The table holds
- * no object, and so gives the collector no work.
+ * after it is made, so favouring what was often used would keep just the wrong ones. The table
+ * holds no object, and so gives the collector no work.
  */
 public final class AnswerTable {
   private static final int WORDS = Hash.BYTES / Long.BYTES;

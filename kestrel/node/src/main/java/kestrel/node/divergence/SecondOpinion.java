@@ -33,7 +33,7 @@ public final class SecondOpinion {
   /** One block is asked about up to three times: when it is rejected, backed and finalized. */
   private @Nullable Given last;
 
-  SecondOpinion(Blockchain chain, Path evidenceFolder) {
+  public SecondOpinion(Blockchain chain, Path evidenceFolder) {
     this.chain = chain;
     report = evidenceFolder.resolve("engines-differ.json").toAbsolutePath();
     hasDiffered = Files.exists(report);

@@ -1,10 +1,5 @@
 package kestrel.node.loop;
 
-import kestrel.protocol.wire.Transactions;
-import kestrel.protocol.wire.WantTransactions;
-import kestrel.protocol.wire.HaveTransactions;
-import kestrel.protocol.wire.Votes;
-import kestrel.engine.api.SignatureCheck;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Queue;
@@ -14,6 +9,11 @@ import java.util.function.Function;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
+import kestrel.engine.api.SignatureCheck;
+import kestrel.protocol.wire.HaveTransactions;
+import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Votes;
+import kestrel.protocol.wire.WantTransactions;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,15 @@
 package kestrel.node.loop;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Event;
@@ -60,7 +60,8 @@ class EventLoopTest {
         });
     stepped.runAll();
     handled.clear();
-    List<Event> gossip = IntStream.range(0, 24).<Event>mapToObj(i -> new Event.Admitted(-i)).toList();
+    List<Event> gossip =
+        IntStream.range(0, 24).<Event>mapToObj(i -> new Event.Admitted(-i)).toList();
     gossip.forEach(piled::post);
 
     stepped.step(NodeThread.CONSENSUS);

@@ -58,8 +58,7 @@ class VoteChecksTest {
   }
 
   private static Vote vote(int round, boolean isForged) {
-    Ballot ballot =
-        new Ballot(new Position(0, round), VoteKind.PREVOTE, new BlockId(Hash.ZERO, 0));
+    Ballot ballot = new Ballot(new Position(0, round), VoteKind.PREVOTE, new BlockId(Hash.ZERO, 0));
     return new Vote(ballot, SECRET.key(), SECRET.sign(isForged ? new byte[1] : ballot.encode()));
   }
 }
