@@ -199,6 +199,19 @@ class WantsTest {
 
   @Test
   void aPooledTransactionWhoseCheckDiffersIsFetched() {
+    Transaction namesake = Transaction.ofContent(new byte[77]);
+    pool(RankedTransaction.equally(List.of(namesake)));
+    int check = Announce.ShortId.of(block.hash(), PAYMENT).check();
+
+    story.hear(
+        alice,
+        new Announce(block.header(), List.of(new Announce.ShortId(namesake.shortId(), check))));
+
+    assertThat(story.sentTo(alice, GetMissing.class)).hasSize(1);
+  }
+
+  @Test
+  void aBodyThatHasTheRightRootIsTakenWhateverItsChecks() {
     pool(RankedTransaction.equally(List.of(PAYMENT)));
     Announce.ShortId right = Announce.ShortId.of(block.hash(), PAYMENT);
 
@@ -207,7 +220,8 @@ class WantsTest {
         new Announce(
             block.header(), List.of(new Announce.ShortId(right.value(), right.check() ^ 1))));
 
-    assertThat(story.sentTo(alice, GetMissing.class)).hasSize(1);
+    assertThat(story.sentTo(alice, GetMissing.class)).isEmpty();
+    assertThat(story.sentTo(bob, Announce.class)).map(Announce::header).contains(block.header());
   }
 
   @Test
