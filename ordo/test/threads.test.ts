@@ -8,13 +8,15 @@ import { setEnvironmentData } from "node:worker_threads";
 import { Chain } from "../src/chain/chain.js";
 import { orDropped, pageKey } from "../src/chain/states.js";
 import { ChainStore } from "../src/chain/store.js";
-import { sealHeader, ZERO_HASH, type Block, type Header } from "../src/core/codec/block.js";
-import { fromHex } from "../src/core/codec/scale.js";
+import { Body, sealHeader, ZERO_HASH, type Block, type Header } from "../src/core/codec/block.js";
+import { encode, fromHex } from "../src/core/codec/scale.js";
 import { pageNumberOf } from "../src/core/trie/pages.js";
 import { DiskFault, LocalFault } from "../src/disk.js";
-import { Builder } from "../src/node/builder.js";
+import { Builder, millisToBuild } from "../src/node/builder.js";
 import { readConfig } from "../src/node/config.js";
 import { Pool } from "../src/pool/pool.js";
+import { Jobs } from "../src/threads/jobs.js";
+import { pack, sharedClock } from "../src/threads/messages.js";
 import { transfer } from "./program.js";
 import { member, Testnet, until } from "./testnet.js";
 
@@ -176,6 +178,25 @@ test("a thread that is out of time tries one candidate, and no more", async (con
   assert.deepEqual(builder.body, [pay(0)]);
   const draft = await builder.end();
   assert.deepEqual(draft.verdict === "valid" && draft.body, [pay(0)]);
+});
+
+test("an author leaves the time to end its block, by what its imports have taken", async (context) => {
+  const { store, chain, pay } = await start(context);
+  const pool = new Pool(chain, store.genesis);
+  for (let nonce = 0; nonce < 20; nonce++) pool.submit(pay(nonce));
+  const jobs = new Jobs({ genesis: store.genesis.bytes, substitutes: [] } as never, store.states.entries(), pack, () => false);
+  jobs["endingMillis"] = 100_000;
+  jobs.begin(chain.executing.baseOf(store.genesis), { slot: 1, author: author.key });
+  const candidates = encode(Body, [...pool.ready()]);
+  const rules = jobs.fill(candidates, Array(20).fill(0), Infinity, sharedClock() + 450_000);
+  assert.equal(rules.length, 5);
+});
+
+test("a late author has less time, and never all that is left of its slot", () => {
+  const timesFor = (millis: number, width: number, starts: number[]) =>
+    starts.map((it) => millisToBuild({ millis, width }, it));
+  assert.deepEqual(timesFor(400, 400, [0, 100, 200, 360]), [240, 140, 100, 20]);
+  assert.deepEqual(timesFor(6000, 2000, [0, 1900, 2000, 5900]), [1200, 500, 1200, 50]);
 });
 
 test("a block that takes all that is pooled needs no answer from the node's thread", async (context) => {

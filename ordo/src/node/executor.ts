@@ -9,7 +9,7 @@ import { isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
 import type { TreeBlock } from "../core/consensus/tree-block.js";
 import type { BlockLimit } from "./block-limit.js";
 import type { Blocks } from "./blocks.js";
-import { Builder } from "./builder.js";
+import { Builder, millisToBuild } from "./builder.js";
 import type { Core } from "./core.js";
 import type { Divergence } from "./records.js";
 import { Rehearsal } from "./rehearsal.js";
@@ -214,7 +214,7 @@ export class Executor {
       draw: this.draws.get(duty),
     };
     const builder = new Builder(chain.executing, order);
-    await builder.fill(pool, most, this.fillingMillis);
+    await builder.fill(pool, most, consensus.slots.T, millisToBuild(consensus.slots, consensus.clock.millisIntoSlot));
     const draft = await builder.end();
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);
@@ -227,12 +227,6 @@ export class Executor {
 
   private get blockSize(): number {
     return Math.ceil(Math.min(this.mostTransactions(), this.node.blockLimit.most));
-  }
-
-  /** A late block loses to a backup's, so a slow author takes fewer. */
-  private get fillingMillis(): number {
-    const { T, millis } = this.node.consensus.slots;
-    return Math.min(T, millis / 4);
   }
 
   /** N13: only the node's own work is a measure of load. */

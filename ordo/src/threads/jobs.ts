@@ -18,8 +18,13 @@ import { finish, type Steps } from "../core/steps.js";
 import type { Update } from "../core/trie/edit.js";
 import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
-import { asBuffer } from "./messages.js";
+import { asBuffer, sharedClock } from "./messages.js";
 import type { Authorship, Base, Packed, Setup } from "./messages.js";
+
+/** For each transaction: before any block has been timed, and at most, so that one pause shrinks no block much. */
+const [FIRST_ENDING_MILLIS, MAX_ENDING_MILLIS] = [0.05, 0.25];
+/** In a smaller block, what `end` always does is most of the time. */
+const LEAST_TIMED = 256;
 
 const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
 const bodyIn = (bytes: Uint8Array) => decode(vec(Transaction), asBuffer(bytes));
@@ -31,6 +36,10 @@ export class Jobs {
   /** The block that this node is authoring. */
   private open?: Execution;
   private hasTriedAll = false;
+  /** By the clock, and so with the waits for a core: what `end` and the new trie lately took for a transaction. */
+  private endingMillis = FIRST_ENDING_MILLIS;
+  /** Most jobs are on the same parent as the one before. */
+  private parent?: Header;
   /** A guess at the next block, whose calls are recorded. */
   private rehearsal?: { base: Base; execution: Execution };
   private marks?: Marks;
@@ -51,7 +60,14 @@ export class Jobs {
     const block = { header: headerIn(headerBytes), body: bodyIn(body) };
     const { slot, draw } = block.header;
     const authorship = { slot, author, draw };
-    const run = (setting: Setting) => finish(new Execution(setting).checking(block));
+    const run = (setting: Setting) => {
+      const steps = new Execution(setting).checking(block);
+      for (const _ of block.body) {
+        const step = steps.next();
+        if (step.done) return step.value;
+      }
+      return this.timingEnd(steps, block.body.length);
+    };
     const trace: TracedCall[] | undefined = isTraced ? [] : undefined;
     const assumed: Assumption[] = [];
     const setting = trace
@@ -65,6 +81,14 @@ export class Jobs {
       trace,
       replays,
     };
+  }
+
+  private timingEnd<T>(ending: Steps<T>, count: number): T {
+    const startMillis = performance.now();
+    const result = finish(ending);
+    const millis = Math.min((performance.now() - startMillis) / count, MAX_ENDING_MILLIS);
+    if (count >= LEAST_TIMED) this.endingMillis += (millis - this.endingMillis) / 4;
+    return result;
   }
 
   /** X5, with all its candidates at once. */
@@ -86,11 +110,16 @@ export class Jobs {
   }
 
   /**
-   * Gives the rule that left out each, or null. It tries at least one, and no more after so long.
+   * Gives the rule that left out each, or null. It tries at least one, and no more after so long,
+   * or once ending the block would take it past `endedMillis` on the shared clock.
    * Those that have the same number in `senders` are left out with the first of them that is.
    */
-  fill(candidates: Uint8Array, senders: number[], millis: number) {
-    const untilMillis = performance.now() + millis;
+  fill(candidates: Uint8Array, senders: number[], millis: number, endedMillis: number) {
+    const open = this.open!;
+    const endingMillis = this.endingMillis / (open.setting.headStart ? 2 : 1);
+    const [startMillis, leftMillis] = [performance.now(), endedMillis - sharedClock()];
+    const isTimeUp = (spentMillis: number) =>
+      spentMillis > Math.min(millis, leftMillis - open.body!.length * endingMillis);
     const rules: (Rule | null)[] = [];
     const broken = new Map<number, Rule | undefined>();
     const all = bodyIn(candidates);
@@ -99,10 +128,10 @@ export class Jobs {
         const rule: Rule | undefined = broken.get(senders[index]) ?? (yield candidate);
         if (rule) broken.set(senders[index], rule);
         rules.push(rule ?? null);
-        if (performance.now() > untilMillis) return;
+        if (isTimeUp(performance.now() - startMillis)) return;
       }
     }
-    finish(this.open!.filling(trying()));
+    finish(open.filling(trying()));
     this.hasTriedAll = rules.length === all.length;
     return rules;
   }
@@ -115,7 +144,8 @@ export class Jobs {
   end(rank: number) {
     const open = this.open!;
     this.open = undefined;
-    return this.drafted(finish(open.building(rank, [])));
+    const timed = open.setting.headStart ? 0 : open.body!.length;
+    return this.drafted(this.timingEnd(open.building(rank, []), timed));
   }
 
   /** Runs them after those that it was last given for that parent, until another job comes. */
@@ -199,7 +229,8 @@ export class Jobs {
   }
 
   private stateAt({ header, address }: Base) {
-    const parent = headerIn(header);
+    if (!this.parent?.bytes.equals(header)) this.parent = headerIn(header);
+    const { parent } = this;
     const { stateRoot: root, number } = parent;
     const state = this.tries.obtain(root + address, () => new Trie(root, address, this.entries));
     return { parent, state, program: programOf(this.substitutes, number, state) };

@@ -40,6 +40,9 @@ export interface Request {
 export type Reply =
   { output: unknown; made?: number } | { lacking: string } | { unread: Error } | { failure: Error };
 
+/** In ms, and the same in every thread. */
+export const sharedClock = () => Number(process.hrtime.bigint()) / 1e6;
+
 /** A buffer arrives as a bare array. */
 export const asBuffer = (it: Uint8Array) => Buffer.from(it.buffer, it.byteOffset, it.length);
 
