@@ -55,9 +55,9 @@ function start(context: TestContext) {
   };
 }
 
-test("a flood is refused unvalidated at 6,144, and is then held to 2,048 for 2U", async (context) => {
+test("a flood is refused unvalidated at 6,144 and a surplus of 80, and is then held to 2,048 for 2U", async (context) => {
   const { flood, validated, door, pool, include, finalize, wait } = start(context);
-  assert.deepEqual([flood(9000), validated.length], [6144, 6144]);
+  assert.deepEqual([flood(9000), validated.length], [6144 + 80, 6144 + 80]);
   const retryMillis = door.refusal(transaction("late 0"), "flood")!;
   assert.ok(Number.isInteger(retryMillis) && retryMillis >= 500 && retryMillis <= 1000);
   const body = [...pool.ready()].slice(0, 4000).map(String);
@@ -66,13 +66,11 @@ test("a flood is refused unvalidated at 6,144, and is then held to 2,048 for 2U"
   await finalize(body);
   assert.equal(flood(1), 0);
   wait(2000);
-  assert.equal(flood(7000), 4000);
+  assert.equal(flood(7000), 4000 - 80);
 });
 
 test("a held address gets what the network carries in a slot, half a T and the delay", async (context) => {
-  const { flood, pool, send, submit, fresh, include, finalize, wait } = start(context);
-  // It waits behind a gap, so that its address is not new.
-  assert.ok(send("old 9"));
+  const { flood, pool, submit, fresh, include, finalize, wait } = start(context);
   for (let block = 0; block < 8; block++) {
     const body = fresh(1500);
     await include(body);
@@ -80,28 +78,28 @@ test("a held address gets what the network carries in a slot, half a T and the d
   }
   const others = fresh(8900);
   submit(...others);
-  assert.equal(flood(200), 100);
+  const taken = 100 + 16 + 100 / 4;
+  assert.equal(flood(200), taken);
   await include(others.slice(0, 1500));
   await finalize(others.slice(0, 1500));
   assert.equal(flood(1), 0);
   // They go with no block, so the pace stays at 3,000.
   for (const text of others.slice(1500)) pool["drop"](pool.entry(hashOf(transaction(text)))!);
   wait(1000);
-  assert.equal(flood(5000), 3750 - 100);
+  assert.equal(flood(5000), 3750 - taken);
 
   // The room of the next block is given out over 400 ms.
   const body = [...pool.ready()].slice(0, 1500).map(String);
   await include(body);
   await finalize(body);
   const passed = [0, 200, 200, 200].map((millis) => (wait(millis), flood(2000)));
-  assert.deepEqual(passed, [0, 750, 750, 0]);
+  assert.deepEqual(passed, [16, 750 - 16, 750, 0]);
 });
 
 test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", async (context) => {
-  const { flood, send, include, wait } = start(context);
+  const { flood, send, include } = start(context);
   assert.ok(send("till 0", "till"));
-  wait(4000);
-  assert.ok(send("gap 16") && send("far 17") && send("rival 0"));
+  assert.ok(send("gap 1000") && send("rival 0"));
   await include(["included 0"]);
   flood(9000);
   const passing = ["s0 0", "included 0", "gap 0", "rival 0 0 9999", "tipped 0 1", "nameless"];
@@ -110,10 +108,10 @@ test("in a flood there still pass a repeat, a gap's filler, a rival, a higher ti
     [],
   );
   assert.deepEqual(
-    ["gap 17", "far 0", "other 0"].filter((it) => send(it)),
+    ["gap 1001", "other 0"].filter((it) => send(it)),
     [],
   );
-  assert.equal(run("till", 1, 20).filter((it) => send(it, "till")).length, 15);
+  assert.equal(run("till", 1, 20).filter((it) => send(it, "till")).length, 16 + 1);
 });
 
 test("a tip must beat the median of the latest", (context) => {
@@ -123,41 +121,33 @@ test("a tip must beat the median of the latest", (context) => {
   assert.deepEqual([send("c 0 5"), send("c 0 6")], [false, true]);
 });
 
-test("an address whose payments outrank a backlog is not refused for it", async (context) => {
-  const { flood, submit, fresh, send, include, finalize, wait } = start(context);
-  assert.ok(send("shop 9", "shop") && send("other 9", "other"));
-  wait(4000);
+test("an address keeps its own pace beside a backlog", async (context) => {
+  const { flood, submit, fresh, send, include, finalize } = start(context);
   const own = fresh(400);
   assert.ok(own.every((it) => send(it, "shop")));
   await include(own);
   await finalize(own);
   submit(...fresh(9000));
-  assert.deepEqual([flood(400, "shop"), flood(400, "other")], [299, 15]);
+  assert.deepEqual([flood(400, "shop"), flood(400, "other")], [300, 16]);
 });
 
-test("an address that comes after a flood gets 1,024 places, and many such share 8,192", (context) => {
-  const { flood, wait } = start(context);
+test("an address whose payments outrank a flood is not refused for it, from its first on", (context) => {
+  const { flood, send, submit, fresh } = start(context);
+  submit(...fresh(9000).map((it) => `${it} 1`));
+  const passed = (address: string, tip: number) =>
+    fresh(500).filter((it) => send(`${it} ${tip}`, address)).length;
+  // Once it has the median tip, no other rule lets it pass.
+  assert.deepEqual([passed("bot", 1), flood(500, "miser"), passed("shop", 2)], [16, 16, 500]);
+});
+
+test("what comes back after a refusal may join the long queue, though its address is held", async (context) => {
+  const { flood, send, fresh, pool, include, finalize } = start(context);
   flood(7000);
-  wait(4000);
-  assert.equal(flood(2000, "shop"), 1024);
-  for (let address = 0; address < 30; address++) flood(1, `bot ${address}`);
-  assert.equal(flood(2000, "last"), 256);
-});
-
-test("an address that overtakes the backlog gets 1,024 places for 4U, though it is held", async (context) => {
-  const { flood, send, submit, fresh, include, finalize, wait } = start(context);
-  submit(...fresh(9000));
-  assert.ok(send("slow 0", "slow"));
-  wait(1000);
-  assert.ok(send("quick 0", "quick"));
-  await include(["slow 0", "quick 0"]);
-  await finalize(["slow 0", "quick 0"]);
-  for (const address of ["slow", "quick"]) {
-    assert.deepEqual([flood(256, address), send("late 0", address, 2000)], [256, false]);
-  }
-  assert.deepEqual([flood(500, "slow"), flood(500, "quick")], [0, 500]);
-  wait(4000);
-  assert.equal(flood(1, "quick"), 0);
+  const refused = fresh(100).filter((it) => !send(it));
+  const body = [...pool.ready()].slice(0, 2000).map(String);
+  await include(body);
+  await finalize(body);
+  assert.deepEqual([flood(100), refused.filter((it) => send(it)).length], [0, 100]);
 });
 
 test("a payment that was final long ago is not refused as busy", async (context) => {
@@ -165,7 +155,7 @@ test("a payment that was final long ago is not refused as busy", async (context)
   assert.ok(send("paid 0"));
   for (let block = 0; block < 40; block++) await include(block === 0 ? ["paid 0"] : []);
   await finalize(["paid 0"]);
-  assert.equal(flood(7000), 6144);
+  assert.equal(flood(7000), 6144 + 80);
   const refusals = ["paid 0", "paid 1"].map((it) => !!door.refusal(transaction(it), "flood"));
   assert.deepEqual(refusals, [false, true]);
 });
@@ -179,7 +169,7 @@ test("a node whose own queue is long refuses with no backlog, but not a light us
 });
 
 for (const isOn of [true, false]) {
-  test(`with refuse_when_busy = ${isOn}, a node takes ${isOn ? "6,144" : "all"} of 8,400`, async (context) => {
+  test(`with refuse_when_busy = ${isOn}, a node takes ${isOn ? "6,224" : "all"} of 8,400`, async (context) => {
     // It is launched long before its first block.
     const net = new Testnet(1, { slotMillis: 60_000, ageMillis: -600_000, users: 8400 });
     context.after(() => net.close());
@@ -195,7 +185,7 @@ for (const isOn of [true, false]) {
       const answers = await node.post(JSON.stringify(calls.splice(0, 1200)));
       errors.push(...answers.flatMap((it: Json) => it.error ?? []));
     }
-    assert.equal(errors.length, isOn ? 2256 : 0);
+    assert.equal(errors.length, isOn ? 8400 - 6224 : 0);
     for (const { code, data } of errors) {
       assert.deepEqual([code, Object.keys(data)], [1016, ["reason", "retry_after_millis"]]);
     }

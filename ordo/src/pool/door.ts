@@ -4,7 +4,7 @@ import type { EventEmitter } from "node:events";
 import type { Hash, Header, Transaction } from "../core/codec/block.js";
 import type { Slots } from "../core/consensus/slots.js";
 import { hashOf } from "../core/crypto.js";
-import { highestFirst, leastToReplace } from "../core/execution/priority.js";
+import { highestFirst, leastToReplace, type Priority } from "../core/execution/priority.js";
 import { Recent } from "../core/recent.js";
 import type { Core } from "../node/core.js";
 import type { Kept } from "./kept.js";
@@ -20,8 +20,8 @@ const LATE_SHARE = 1 / 3;
 const MAX_REQUEST_MILLIS = 1;
 /** The short runs of all addresses share so many places. */
 const SHORT_RUN_PLACES = 8192;
-/** An address that is new, or overtakes the backlog, needs no pace to have so many waiting. */
-const NEW_RUN = 1024;
+/** Besides its few, an address that is not held may have this part of its others as surplus, up to so many. */
+const [SURPLUS_PART, MAX_MORE_SURPLUS] = [1 / 4, 64];
 const [PACE_UNITS, BEST_PACE_UNITS, HELD_UNITS, TOLERATED_UNITS] = [4, 8, 2, 3];
 /** A shorter memory would take an overload's own delays for the network's. */
 const DELAY_UNITS = 128;
@@ -29,6 +29,8 @@ const DELAY_UNITS = 128;
 const RELEASE_RATE = 5 / 4;
 const TIPS_COMPARED = 63;
 const REMEMBERED_ADDRESSES = 4096;
+/** Three in four of the last 100,000 refusals still have their places. */
+const REFUSAL_PLACES = 2 ** 18;
 
 type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "told" | "now"> & {
   consensus: { slots: Slots };
@@ -44,12 +46,8 @@ interface Finalized {
   pace: number;
 }
 
-/** When something last happened to each address. */
-type Times = Recent<{ atMillis: number }>;
-
-function noteNow(times: Times, address: string): void {
-  times.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
-}
+/** Of one address's transactions. */
+type Waiting = { count: number; surplus: number };
 
 export class Door {
   /** How many are in each block of the head's chain above F, of those that came since the start. */
@@ -62,14 +60,16 @@ export class Door {
   private delays: { slot: number; millis: number }[] = [];
   /** A finalized block's room is given out evenly until then, or one burst would fill it. */
   private releasedMillis = 0;
-  /** With when it came, if the network was busy then. */
-  private readonly sources = new WeakMap<Kept, { address: string; busyMillis: number }>();
-  private readonly waiting = new Map<string, number>();
-  /** When each began to have some waiting, for as long as it is new. Oldest first. */
-  private readonly newSince = new Map<string, number>();
-  private readonly refusals: Times = new Recent(REMEMBERED_ADDRESSES);
-  /** One of its transactions was soon final, though it came when the network was busy. */
-  private readonly overtakings: Times = new Recent(REMEMBERED_ADDRESSES);
+  private readonly sources = new WeakMap<Kept, { address: string; isSurplus: boolean }>();
+  private readonly waiting = new Map<string, Waiting>();
+  /** When each address was last refused. */
+  private readonly refusals = new Recent<{ atMillis: number }>(REMEMBERED_ADDRESSES);
+  /** A part of each refused transaction's hash, in the place that another part gives. */
+  private readonly refused = new Int32Array(REFUSAL_PLACES);
+  /** Whether the last to be asked about was judged by the short queue. */
+  private wasHeld = false;
+  /** Those that were ready when it first looked after the head moved. */
+  private priorities?: BigUint64Array;
   /** The last to enter the pool. Their tips are read only at need. */
   private readonly latest: { transaction: Transaction; tip?: bigint }[] = [];
   private medianTip?: bigint;
@@ -93,40 +93,62 @@ export class Door {
   /** Gives how long to wait, if it is refused. Its request has lain in a long queue for `queuedMillis`. */
   refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
     this.closeLastRequest();
-    if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction)) return undefined;
-    noteNow(this.refusals, address);
+    const hash = hashOf(transaction);
+    const place = parseInt(hash.slice(2, 10), 16) % REFUSAL_PLACES;
+    const mark = parseInt(hash.slice(10, 18), 16) | 1;
+    // A short queue carries less than a long one, so what comes back may join the long one.
+    this.wasHeld = this.isHeld(address) && this.refused[place] !== mark;
+    if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction, hash)) return undefined;
+    this.refused[place] = mark;
+    this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
     // Those who were refused together should not return together.
     return Math.ceil((this.node.consensus.slots.U * (1 + Math.random())) / 2);
   }
 
-  /** For one that was not kept before that address sent it. */
+  /** For the one that has just passed, if it was not kept before that address sent it. */
   noteTaken(kept: Kept, address: string): void {
-    const busyMillis = this.isBusyFor(false) ? performance.now() : -Infinity;
-    this.sources.set(kept, { address, busyMillis });
-    if (!this.waiting.has(address)) this.newSince.set(address, performance.now());
-    this.waiting.set(address, (this.waiting.get(address) ?? 0) + 1);
+    const entry = this.node.pool.entry(kept.hash);
+    const others = this.backlog - Number(this.node.pool.status(kept.hash) === "ready");
+    const isSurplus =
+      others >= this.mostBacklog && others - this.countBelow(entry?.priority ?? 0n) >= this.mostBacklog;
+    this.sources.set(kept, { address, isSurplus });
+    const { count, surplus } = this.waiting.get(address) ?? { count: 0, surplus: 0 };
+    this.waiting.set(address, { count: count + 1, surplus: surplus + Number(isSurplus) });
   }
 
   /** It has been refused lately, and is held to a short queue. */
   isHeld(address: string): boolean {
-    return this.isWithin(HELD_UNITS, this.refusals, address);
+    const { atMillis = -Infinity } = this.refusals.obtain(address, () => undefined) ?? {};
+    return performance.now() < atMillis + HELD_UNITS * this.node.consensus.slots.U;
   }
 
   private hasTimeFor(address: string, queuedMillis: number): boolean {
     const { T, U } = this.node.consensus.slots;
-    const waiting = this.waiting.get(address) ?? 0;
-    if (waiting < Math.min(SHORT_RUN, SHORT_RUN_PLACES / this.waiting.size)) return true;
+    const { count = 0, surplus = 0 } = this.waiting.get(address) ?? {};
+    const few = Math.min(SHORT_RUN, SHORT_RUN_PLACES / this.waiting.size);
+    if (count < few) return true;
     const isHeld = this.isHeld(address);
     // This node's own intake is then the limit, and no backlog would show it.
     const isLate = queuedMillis > (isHeld ? T / 4 : U);
     if (isLate && !this.hasTimeForLate()) return false;
-    const pace = () => this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0);
+    const more = isHeld ? 0 : Math.min(SURPLUS_PART * (count - surplus), MAX_MORE_SURPLUS);
     return (
-      !this.isBusyFor(isHeld) ||
-      waiting < this.spanMillis(isHeld) * pace() ||
-      (!isHeld && waiting < this.placesIfNew(address)) ||
-      (waiting < NEW_RUN && this.isWithin(PACE_UNITS, this.overtakings, address))
+      this.backlog < this.mostBacklog ||
+      surplus < few + more ||
+      count < this.spanMillis * this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0)
     );
+  }
+
+  /** How many of those that are ready have a lower priority. */
+  private countBelow(priority: Priority): number {
+    const priorities = (this.priorities ??= this.node.pool.readyPriorities());
+    let [low, high] = [0, priorities.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (priorities[middle] < priority) low = middle + 1;
+      else high = middle;
+    }
+    return low;
   }
 
   /** Where refusing is too slow to drain the queue, all requests are late, and none would pass. */
@@ -155,38 +177,25 @@ export class Door {
     return RELEASE_RATE * Math.max(this.releasedMillis - performance.now(), 0);
   }
 
-  private spanMillis(isHeld: boolean): number {
-    if (isHeld) return this.passageMillis - this.withheldMillis;
+  private get spanMillis(): number {
+    if (this.wasHeld) return this.passageMillis - this.withheldMillis;
     return Math.max(this.passageMillis, TOLERATED_UNITS * this.node.consensus.slots.U);
   }
 
-  private isBusyFor(isHeld: boolean): boolean {
-    const backlog = this.node.pool.readyCount + this.unfinalizedCount;
-    const floor = isHeld ? LEAST_BACKLOG : TOLERATED_BACKLOG;
-    return backlog >= Math.max(floor, this.bestPace * this.spanMillis(isHeld));
+  private get backlog(): number {
+    return this.node.pool.readyCount + this.unfinalizedCount;
   }
 
-  private isWithin(units: number, times: Times, address: string): boolean {
-    const { atMillis = -Infinity } = times.obtain(address, () => undefined) ?? {};
-    return performance.now() < atMillis + units * this.node.consensus.slots.U;
+  private get mostBacklog(): number {
+    const floor = this.wasHeld ? LEAST_BACKLOG : TOLERATED_BACKLOG;
+    return Math.max(floor, this.bestPace * this.spanMillis);
   }
 
-  private placesIfNew(address: string): number {
-    const { newSince } = this;
-    const before = performance.now() - PACE_UNITS * this.node.consensus.slots.U;
-    for (const [other, since] of newSince) {
-      if (since > before) break;
-      newSince.delete(other);
-    }
-    return newSince.has(address) ? Math.min(NEW_RUN, SHORT_RUN_PLACES / newSince.size) : 0;
-  }
-
-  private isExempt(transaction: Transaction): boolean {
+  private isExempt(transaction: Transaction, hash: Hash): boolean {
     const { accepted, chain, pool, told } = this.node;
-    const hash = hashOf(transaction);
     if (accepted.table.byHash.has(hash) || pool.entry(hash)) return true;
     const name = chain.identify(told.head, transaction);
-    if (!name || pool.holdsNear(name, SHORT_RUN)) return true;
+    if (!name || pool.holdsFrom(name)) return true;
     if (accepted.table.record(name).length > 0) return true;
     // It may have been paid, however long ago, and "busy" would say that it was not.
     if (name.nonce < (chain.nonce(told.head, name.sender) ?? 0)) return true;
@@ -201,6 +210,7 @@ export class Door {
   }
 
   private moveHead(retracted: Header[], enacted: Header[]): void {
+    this.priorities = undefined;
     for (const { hash } of retracted) this.forget(hash);
     for (const { hash } of enacted) {
       const count = this.node.store.body(hash)!.length;
@@ -254,12 +264,10 @@ export class Door {
   private noteClosed(kept: Kept, finalIn?: Hash): void {
     const source = this.sources.get(kept);
     if (!source) return;
-    const { address, busyMillis } = source;
-    if (finalIn && performance.now() <= busyMillis + this.passageMillis)
-      noteNow(this.overtakings, address);
-    const waiting = this.waiting.get(address)! - 1;
-    if (waiting > 0) this.waiting.set(address, waiting);
-    else for (const map of [this.waiting, this.newSince]) map.delete(address);
+    const { address, isSurplus } = source;
+    const waiting = this.waiting.get(address)!;
+    waiting.surplus -= Number(isSurplus);
+    if (--waiting.count === 0) this.waiting.delete(address);
     const { byAddress } = this.recent.findLast(({ header }) => header.hash === finalIn) ?? {};
     byAddress?.set(address, (byAddress.get(address) ?? 0) + 1);
   }

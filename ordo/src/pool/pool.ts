@@ -205,10 +205,15 @@ export class Pool extends EventEmitter<{
     return next;
   }
 
-  /** Whether it has one of that sender's with that nonce, or one of the next so many. */
-  holdsNear({ sender, nonce }: Named, count: number): boolean {
-    const last = this.accounts.get(sender)?.run.findLast((it) => it.nonce <= nonce + count);
-    return !!last && last.nonce >= nonce;
+  /** Whether it has one of that sender's with that nonce, or a later one. */
+  holdsFrom({ sender, nonce }: Named): boolean {
+    return (this.accounts.get(sender)?.run.at(-1)?.nonce ?? -1) >= nonce;
+  }
+
+  /** Ascending. */
+  readyPriorities(): BigUint64Array {
+    const ready = [...this.entries.values()].filter(({ rank }) => rank !== NOT_READY);
+    return BigUint64Array.from(ready, ({ priority }) => priority).sort();
   }
 
   /** For one that will soon be validated. */
