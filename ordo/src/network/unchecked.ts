@@ -1,7 +1,8 @@
 /** Votes whose signatures another thread is checking. Each comes from several peers, and is checked once. */
 
-import { Worker } from "node:worker_threads";
+import type { Worker } from "node:worker_threads";
 import { voteMessage, type Vote } from "../core/codec/votes.js";
+import { startWatched } from "../watchdog.js";
 import type { Job } from "./vote-thread.js";
 
 /** With more votes than this waiting, or more messages with copies of them, the caller checks them itself. */
@@ -49,7 +50,7 @@ export class UncheckedVotes {
 
   add(batch: Batch): void {
     const { votes } = batch;
-    this.thread ??= new Worker(new URL("./vote-thread.js", import.meta.url)).on(
+    this.thread ??= startWatched("votes", new URL("./vote-thread.js", import.meta.url)).on(
       "message",
       (valid: number) => this.settle(valid),
     );

@@ -4,6 +4,7 @@ import { parentPort } from "node:worker_threads";
 import type { Key } from "../core/codec/block.js";
 import { SIGNATURE_BYTES } from "../core/crypto.js";
 import { signedPart } from "../core/curve/members.js";
+import { beat } from "../watchdog.js";
 
 /** Bytes are given as Latin-1 text, since a buffer would be copied with all that it is a part of. */
 export interface Job {
@@ -14,6 +15,7 @@ export interface Job {
 
 const LENGTH = SIGNATURE_BYTES.ed25519;
 
+beat();
 parentPort!.on("message", (job: Job) => {
   const [message, all] = [job.message, job.signatures].map((it) => Buffer.from(it, "latin1"));
   const votes = job.keys.map((key, place) => {

@@ -5,6 +5,7 @@ import { createSecureContext, type SecureContextOptions } from "node:tls";
 import { parentPort, workerData } from "node:worker_threads";
 import { largestCrowd } from "../../budget.js";
 import { SHARES } from "../../steps.js";
+import { beat } from "../../watchdog.js";
 import { GROUPINGS, originOf } from "../addresses.js";
 import { Post, type Endpoint, type News, type Order } from "./post.js";
 import { queueOf, Tunnel } from "./tunnel.js";
@@ -28,6 +29,7 @@ const post = new Post<News, Order>(parentPort!, setImmediate, obey, (id, data) =
   tunnels.get(id)?.write(data),
 );
 const server = createServer({ pauseOnConnect: true, noDelay: true }, answer);
+beat();
 
 function add(id: number, socket: Socket): Tunnel {
   const tunnel = new Tunnel(id, socket, post);

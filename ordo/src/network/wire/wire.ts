@@ -1,10 +1,11 @@
 /**
  * The peers' sockets and TLS, which have a thread of their own. Their system calls would take a third
- * of the node's. If that thread fails, the process ends. See journal/decisions/ordo/ordo-votes.md.
+ * of the node's. If that thread fails or hangs, the process ends. See journal/decisions/ordo/ordo-votes.md.
  */
 
-import { Worker } from "node:worker_threads";
+import type { Worker } from "node:worker_threads";
 import { report } from "../../report.js";
+import { startWatched } from "../../watchdog.js";
 import type { Identity } from "../identity.js";
 import { Connection } from "./connection.js";
 import { Post, type Endpoint, type News, type Order } from "./post.js";
@@ -22,7 +23,7 @@ export class Wire {
     { tls }: Identity,
     private readonly answer: (caller: Connection) => void,
   ) {
-    this.thread = new Worker(new URL("./thread.js", import.meta.url), { workerData: tls });
+    this.thread = startWatched("sockets", new URL("./thread.js", import.meta.url), tls);
     this.post = new Post(this.thread, queueMicrotask, this.hear.bind(this), (id, data) =>
       this.connections.get(id)?.push(data),
     );
