@@ -10,15 +10,28 @@ const FOOTER_BYTES = 48;
 /** The tags of a manifest's fields. */
 const [COMPARATOR, LOG_NUMBER, COMPACT_POINTER, DELETED_TABLE, NEW_TABLE] = [1, 2, 5, 6, 7];
 
-const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
-  for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
+/** Its row r has the remainder of each byte that is followed by r zeros. */
+const CRC_TABLE = Int32Array.from({ length: 8 * 256 }, (_, index) => {
+  let crc = index & 255;
+  for (let bit = 0; bit < 8 + 8 * (index >> 8); bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
   return crc;
 });
 
-/** CRC-32C, masked as LevelDB stores it. */
+/** CRC-32C, masked as LevelDB stores it. A start waits for it, so it takes eight bytes at a time. */
 function checksum(bytes: Buffer): number {
-  let crc = -1;
-  for (let at = 0; at < bytes.length; at++) crc = (crc >>> 8) ^ CRC_TABLE[(crc ^ bytes[at]) & 255];
+  let [crc, at] = [-1, 0];
+  for (; at + 8 <= bytes.length; at += 8) {
+    crc =
+      CRC_TABLE[7 * 256 + ((crc ^ bytes[at]) & 255)] ^
+      CRC_TABLE[6 * 256 + (((crc >> 8) ^ bytes[at + 1]) & 255)] ^
+      CRC_TABLE[5 * 256 + (((crc >> 16) ^ bytes[at + 2]) & 255)] ^
+      CRC_TABLE[4 * 256 + (((crc >> 24) ^ bytes[at + 3]) & 255)] ^
+      CRC_TABLE[3 * 256 + bytes[at + 4]] ^
+      CRC_TABLE[2 * 256 + bytes[at + 5]] ^
+      CRC_TABLE[256 + bytes[at + 6]] ^
+      CRC_TABLE[bytes[at + 7]];
+  }
+  for (; at < bytes.length; at++) crc = (crc >>> 8) ^ CRC_TABLE[(crc ^ bytes[at]) & 255];
   return (((~crc >>> 15) | (~crc << 17)) + 0xa282ead8) >>> 0;
 }
 

@@ -1,13 +1,11 @@
 /** BLAKE2b (E3), Ed25519 (E7), sr25519 (H6) and ECDSA (H8). */
 
 import { createHash } from "node:crypto";
-import { sr25519Verify, waitReady } from "@polkadot/wasm-crypto";
 import secp256k1 from "secp256k1/bindings.js";
 import sodium, { type Operation } from "sodium-native";
 import binding from "sodium-native/binding.js";
 import { fromHex, toHex, type Hex } from "./codec/scale.js";
-
-if (!(await waitReady())) throw new Error("cannot load the sr25519 library");
+import { sr25519Verify } from "./sr25519.js";
 
 const NO_KEY = new ArrayBuffer(0);
 
