@@ -16,7 +16,7 @@ interface Library {
 let library: Library | undefined;
 
 function load(): Library {
-  const { bytes } = createRequire(import.meta.url)("@polkadot/wasm-crypto-wasm/cjs/bytes.js");
+  const { bytes } = createRequire(import.meta.url)("@polkadot/wasm-crypto-wasm/cjs/bytes");
   const module = new WebAssembly.Module(inflateSync(Buffer.from(bytes, "base64")));
   // Its imports all serve to draw random numbers, which a check does not.
   const refusing = ({ name }: { name: string }) => [

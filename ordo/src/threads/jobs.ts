@@ -2,7 +2,7 @@
 
 import type { Stored } from "../chain/states.js";
 import { isSame } from "../core/bytes.js";
-import { Header, Transaction, ZERO_HASH, type Key } from "../core/codec/block.js";
+import { Header, Transaction, ZERO_HASH, type Body, type Key } from "../core/codec/block.js";
 import { decode, fromHex, vec } from "../core/codec/scale.js";
 import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
@@ -28,6 +28,17 @@ const LEAST_TIMED = 256;
 
 const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
 const bodyIn = (bytes: Uint8Array) => decode(vec(Transaction), asBuffer(bytes));
+
+/** Notes each one's rule. As a closure it would have a new class each time, and V8 would compile its user again. */
+function* trying(all: Body, senders: number[], rules: (Rule | null)[], isTimeUp: () => boolean): Candidates {
+  const broken = new Map<number, Rule | undefined>();
+  for (const [index, candidate] of all.entries()) {
+    const rule: Rule | undefined = broken.get(senders[index]) ?? (yield candidate);
+    if (rule) broken.set(senders[index], rule);
+    rules.push(rule ?? null);
+    if (isTimeUp()) return;
+  }
+}
 
 export class Jobs {
   private readonly genesis: Header;
@@ -118,20 +129,11 @@ export class Jobs {
     const open = this.open!;
     const endingMillis = this.endingMillis / (open.setting.headStart ? 2 : 1);
     const [startMillis, leftMillis] = [performance.now(), endedMillis - sharedClock()];
-    const isTimeUp = (spentMillis: number) =>
-      spentMillis > Math.min(millis, leftMillis - open.body!.length * endingMillis);
     const rules: (Rule | null)[] = [];
-    const broken = new Map<number, Rule | undefined>();
     const all = bodyIn(candidates);
-    function* trying(): Candidates {
-      for (const [index, candidate] of all.entries()) {
-        const rule: Rule | undefined = broken.get(senders[index]) ?? (yield candidate);
-        if (rule) broken.set(senders[index], rule);
-        rules.push(rule ?? null);
-        if (isTimeUp(performance.now() - startMillis)) return;
-      }
-    }
-    finish(open.filling(trying()));
+    const isTimeUp = () =>
+      performance.now() - startMillis > Math.min(millis, leftMillis - open.body!.length * endingMillis);
+    finish(open.filling(trying(all, senders, rules, isTimeUp)));
     this.hasTriedAll = rules.length === all.length;
     return rules;
   }

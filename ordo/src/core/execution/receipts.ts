@@ -1,5 +1,6 @@
 /** What a block's transactions came to, as `end` is told it (X4). */
 
+import { copyBytes } from "../bytes.js";
 import { compactLength, writeCompact } from "../codec/scale.js";
 
 export interface Receipt {
@@ -17,20 +18,18 @@ export function encodeReceipts(receipts: Receipt[]): Buffer {
   const size = receipts.reduce((sum, it) => sum + sizeOf(it.note) + sizeOf(it.output) + 17, 0);
   const out = Buffer.allocUnsafe(compactLength(receipts.length) + size);
   let at = writeCompact(out, 0, receipts.length);
-  function writeBytes(bytes: Buffer): void {
-    at = writeCompact(out, at, bytes.length);
-    out.set(bytes, at);
-    at += bytes.length;
-  }
-  function writeU64(value: number): void {
-    at = out.writeUInt32LE(Math.floor(value / 2 ** 32), out.writeUInt32LE(value % 2 ** 32, at));
-  }
   for (const { note, outcome, output, admitUsed, dispatchUsed } of receipts) {
-    writeBytes(note);
+    at = writeBytes(out, at, note);
     out[at++] = outcome;
-    writeBytes(output);
-    writeU64(admitUsed);
-    writeU64(dispatchUsed);
+    at = writeU64(out, writeU64(out, writeBytes(out, at, output), admitUsed), dispatchUsed);
   }
   return out;
+}
+
+function writeBytes(out: Buffer, at: number, bytes: Buffer): number {
+  return copyBytes(bytes, 0, bytes.length, out, writeCompact(out, at, bytes.length));
+}
+
+function writeU64(out: Buffer, at: number, value: number): number {
+  return out.writeUInt32LE(Math.floor(value / 2 ** 32), out.writeUInt32LE(value % 2 ** 32, at));
 }
