@@ -184,7 +184,12 @@ test("an author leaves the time to end its block, by what its imports have taken
   const { store, chain, pay } = await start(context);
   const pool = new Pool(chain, store.genesis);
   for (let nonce = 0; nonce < 20; nonce++) pool.submit(pay(nonce));
-  const jobs = new Jobs({ genesis: store.genesis.bytes, substitutes: [] } as never, store.states.entries(), pack, () => false);
+  const jobs = new Jobs(
+    { genesis: store.genesis.bytes, substitutes: [] } as never,
+    store.states.entries(),
+    pack,
+    () => false,
+  );
   jobs["endingMillis"] = 100_000;
   jobs.begin(chain.executing.baseOf(store.genesis), { slot: 1, author: author.key });
   const candidates = encode(Body, [...pool.ready()]);

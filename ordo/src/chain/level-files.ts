@@ -13,7 +13,8 @@ const [COMPARATOR, LOG_NUMBER, COMPACT_POINTER, DELETED_TABLE, NEW_TABLE] = [1, 
 /** Its row r has the remainder of each byte that is followed by r zeros. */
 const CRC_TABLE = Int32Array.from({ length: 8 * 256 }, (_, index) => {
   let crc = index & 255;
-  for (let bit = 0; bit < 8 + 8 * (index >> 8); bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
+  for (let bit = 0; bit < 8 + 8 * (index >> 8); bit++)
+    crc = (crc >>> 1) ^ (crc & 1 ? 0x82f63b78 : 0);
   return crc;
 });
 

@@ -14,7 +14,10 @@ import type { Thread } from "../threads/thread.js";
  * A late block loses to a backup's, and leaves the next author no time. So a slow author, or one whose
  * parent came late, takes fewer transactions. See journal/decisions/ordo/ordo-less-work.md.
  */
-export function millisToBuild({ millis, width }: Pick<Slots, "millis" | "width">, millisIntoSlot: number): number {
+export function millisToBuild(
+  { millis, width }: Pick<Slots, "millis" | "width">,
+  millisIntoSlot: number,
+): number {
   const intoWindow = millisIntoSlot % width;
   const window = Math.min(width, millis - (millisIntoSlot - intoWindow));
   const least = Math.min(window / 4, (millis - millisIntoSlot) / 2);
@@ -39,7 +42,12 @@ export class Builder {
   }
 
   /** Until it holds `most`, or for about `millis`, or until it can just be ended within `endMillis`. */
-  async fill(pool: Pick<Pool, "select">, most: number, millis: number, endMillis = Infinity): Promise<void> {
+  async fill(
+    pool: Pick<Pool, "select">,
+    most: number,
+    millis: number,
+    endMillis = Infinity,
+  ): Promise<void> {
     const lastMillis = Math.min(millis, endMillis) / LAST_PART;
     let endedMillis = sharedClock() + endMillis - lastMillis;
     const selection = pool.select(most);
@@ -55,7 +63,14 @@ export class Builder {
       const { parent, rank } = this.order;
       const [, rules, built] = await Promise.all([
         this.begun,
-        this.thread.run(parent, "fill", candidates, senders, untilMillis - performance.now(), endedMillis),
+        this.thread.run(
+          parent,
+          "fill",
+          candidates,
+          senders,
+          untilMillis - performance.now(),
+          endedMillis,
+        ),
         selection.isExhausted ? this.thread.run(parent, "endUnlessLate", rank) : undefined,
       ]);
       this.built = built;

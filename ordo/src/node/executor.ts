@@ -214,7 +214,12 @@ export class Executor {
       draw: this.draws.get(duty),
     };
     const builder = new Builder(chain.executing, order);
-    await builder.fill(pool, most, consensus.slots.T, millisToBuild(consensus.slots, consensus.clock.millisIntoSlot));
+    await builder.fill(
+      pool,
+      most,
+      consensus.slots.T,
+      millisToBuild(consensus.slots, consensus.clock.millisIntoSlot),
+    );
     const draft = await builder.end();
     if (draft.verdict !== "valid") {
       report(`cannot build a block in slot ${slot}: ${draft.reason}`);

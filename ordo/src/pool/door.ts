@@ -98,7 +98,8 @@ export class Door {
     const mark = parseInt(hash.slice(10, 18), 16) | 1;
     // A short queue carries less than a long one, so what comes back may join the long one.
     this.wasHeld = this.isHeld(address) && this.refused[place] !== mark;
-    if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction, hash)) return undefined;
+    if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction, hash))
+      return undefined;
     this.refused[place] = mark;
     this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
     // Those who were refused together should not return together.
@@ -110,7 +111,8 @@ export class Door {
     const entry = this.node.pool.entry(kept.hash);
     const others = this.backlog - Number(this.node.pool.status(kept.hash) === "ready");
     const isSurplus =
-      others >= this.mostBacklog && others - this.countBelow(entry?.priority ?? 0n) >= this.mostBacklog;
+      others >= this.mostBacklog &&
+      others - this.countBelow(entry?.priority ?? 0n) >= this.mostBacklog;
     this.sources.set(kept, { address, isSurplus });
     const { count, surplus } = this.waiting.get(address) ?? { count: 0, surplus: 0 };
     this.waiting.set(address, { count: count + 1, surplus: surplus + Number(isSurplus) });

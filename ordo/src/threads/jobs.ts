@@ -30,7 +30,12 @@ const headerIn = (bytes: Uint8Array) => decode(Header, asBuffer(bytes));
 const bodyIn = (bytes: Uint8Array) => decode(vec(Transaction), asBuffer(bytes));
 
 /** Notes each one's rule. As a closure it would have a new class each time, and V8 would compile its user again. */
-function* trying(all: Body, senders: number[], rules: (Rule | null)[], isTimeUp: () => boolean): Candidates {
+function* trying(
+  all: Body,
+  senders: number[],
+  rules: (Rule | null)[],
+  isTimeUp: () => boolean,
+): Candidates {
   const broken = new Map<number, Rule | undefined>();
   for (const [index, candidate] of all.entries()) {
     const rule: Rule | undefined = broken.get(senders[index]) ?? (yield candidate);
@@ -132,7 +137,8 @@ export class Jobs {
     const rules: (Rule | null)[] = [];
     const all = bodyIn(candidates);
     const isTimeUp = () =>
-      performance.now() - startMillis > Math.min(millis, leftMillis - open.body!.length * endingMillis);
+      performance.now() - startMillis >
+      Math.min(millis, leftMillis - open.body!.length * endingMillis);
     finish(open.filling(trying(all, senders, rules, isTimeUp)));
     this.hasTriedAll = rules.length === all.length;
     return rules;
