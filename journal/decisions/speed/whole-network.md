@@ -72,3 +72,20 @@ The rehearsals took 74 core-hours and the large runs 834, of which 86 went on st
 
 **The question.** The last run missed 7.5 s, 9 s and 12 s, for a backup's late turn and for Ordo's slow imports. Both have been worked on since, and one machine cannot hold 3,600 nodes. Are the three met now, and if not, which phase is late?
 Ordo now has several threads and more memory, so we first rehearse on 18 hosts, to see that 25 nodes still fit on one.
+
+**The rehearsal** was of `aaa3bdf2b`. We gathered it while nine of its records were still on their way, so it has no figures of waiting. It did show that an Ordo had grown from 340 MB to about 1,000 after nine minutes, and was still growing.
+With one cache of pages for all its threads, at `0f0f39815`, the medians after thirteen minutes were 714 MB for a validator and 651 for a full node.
+
+**The large run, of `0f0f39815` with seed 7603, is void, by our own mistake.** These hosts take the ports of outgoing connections from 16,384 up, and the lab's 3,600 nodes listen on ports up to 22,900.
+So on 55 of the 180 hosts a port was taken, and the lab would not start there. On the others 22 more nodes exited as they started; 17 said that a port was taken, and five lost their logs in the power cut. We looked at two hosts during the run, and both were sound.
+The rehearsal's 360 nodes all had lower ports. Next time, give `--port 4000`, and ask every host for its first line before slot 0.
+
+| What ran | |
+|---|---|
+| Nodes | 2,458, of which 411 were validators. So a quorum of 401 needed nearly every one |
+| From 90 to 450 s, 69,968 payments | Median 5.1 s, p99 8.35, longest 9.3. All were finalized |
+| The power cut | It took the quorum, so it shows nothing. One wallet's host saw finality again 15 to 25 s after the restart |
+| The heal | That host saw finality again after 7 to 17 s |
+| The history checker | We stopped it after eight minutes, since a third of the record was missing |
+
+The three figures are therefore still unanswered. The rehearsal took 28 core-hours, and the void run 433.
