@@ -47,11 +47,37 @@ Each lane is a batch of its own. That had three uses:
 | 64, all bad | 29 | 31 (40) | | |
 
 So with eight lanes no mix of bad signatures makes a full batch dearer than the library was. A batch that is too small to gain goes to the library, so **a lone signature costs what it did**.
-With four lanes Ed25519 gains almost nothing. We think that the 24 vectors of a product do not fit AVX2's 16 registers.
+With four lanes Ed25519 gained almost nothing, until [the product was blocked](#four-lanes).
 
 The floor for this arithmetic is 4.5 µs. In a profile the kernels were about two thirds of the time, and choosing each lane's multiple an eighth. The rest is hashing and scalars.
 
 Not built: tables for validators' keys. They would save a root and seven additions, which we estimate at 1 µs of 8.
+
+## Four lanes
+
+On one benchmark host, `verify` and `admit` took 42 and 86 µs a payment, which was 42% of a validator. That is what AVX2 costs, and many of the hosts that we have rented have nothing wider.
+A product took three times as long there as with AVX-512, for half the lanes, though a square did not. We take it that the JIT held the operands in registers, and kept the sums on the stack.
+A `loadLoadFence` is no instruction on x86, but the JIT must load again after it. So fences say which values live in registers.
+
+The least of many timings on crowded cores of a Zen 5, with `-XX:UseAVX=2`, one process each. The library took 37 to 39 µs in the quieter of them.
+
+| The product | One, ns | Ed25519 in 128, µs | In 8 | With AVX-512, in 128 |
+|---|---|---|---|---|
+| As it was | 95 | 34.6 | 54 | 10.1 |
+| Column by column | 69 | 23.4 | 36 | 11.3 |
+| Three columns between fences | 50 | 20.0 | 31 | |
+| One limb of f between fences | 40 | 18.5 | 28 | 13.4 |
+| Two limbs of f for each load of g | 32 | 15.9 | 25 | |
+| **Three** | **32** | **15.6** | **24** | **9.9**, with the shuffles below |
+
+The last serves both widths, so there is still one kernel. The sums are exact in any order, so no verdict can change. `bin/compare-signatures` agreed on a million cases in four lanes (seed 6801), and a million in eight (6802).
+
+Two things did not pay:
+
+- **Choosing each lane's multiple by shuffles,** where it is copied number by number for an eighth to a fifth of the time. With AVX-512 the whole took 9.9 to 10.5 µs against 10.1 to 10.4, and with AVX2 47.
+- **Aligning the arrays** to a cache line took a quarter off the product with one limb of f, and 7% with AVX-512. The heap promises only eight bytes.
+
+So a signature in a full batch costs a quarter to two fifths of what the best library takes, AWS-LC through Corretto, and 2.2 times this arithmetic's floor.
 
 ## How it was checked
 

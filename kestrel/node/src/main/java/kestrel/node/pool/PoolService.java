@@ -1,5 +1,6 @@
 package kestrel.node.pool;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -78,6 +79,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   private final Executor afterWinner;
   private final Executor afterSlot;
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isReportDue = new AtomicBoolean();
   private final Runnable reportSoon;
 
   /** The engine bounds it, by what it has not yet heard to be admitted. */
@@ -253,14 +255,22 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   public void ranked(RankedTransaction transaction, boolean local) {
     notes.add(new Note(local ? Change.SUBMITTED : Change.RELAYED, transaction));
     if (local || batchesRunning.get() == 0) {
-      reportSoon.run();
+      isReportDue.set(true);
     }
   }
 
   @Override
   public void gone(Transaction transaction) {
     notes.add(new Note(Change.GONE, RankedTransaction.notReady(transaction)));
-    reportSoon.run();
+    isReportDue.set(true);
+  }
+
+  /** So a block, or a group of payments, is one event, and no thread is woken under the lock. */
+  @Override
+  public void unlocked() {
+    if (isReportDue.getAndSet(false)) {
+      reportSoon.run();
+    }
   }
 
   @Override
