@@ -27,6 +27,7 @@ import kestrel.protocol.Setback;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.LastPlaces;
 import kestrel.store.api.StateGone;
 import org.jspecify.annotations.Nullable;
@@ -119,18 +120,25 @@ public final class PoolMaintainer {
     return Math.toIntExact(chain.store().genesis().params().slotMillis());
   }
 
-  /** A trial holds only on the head that it was made on, so what is still pooled is tried again. */
-  private void tryAhead() {
+  /**
+   * Tries what the next block may hold, on the thread that runs {@link #check}. A trial reads what
+   * its sender's last one left, so they go in the order in which they became ready. It holds only
+   * on the head that it was made on, so a new head has all that is still pooled tried again.
+   */
+  public void tryAhead() {
+    int places = chain.store().genesis().params().maxTransactions();
+    List<Transaction> likely = pool.takeNewlyReady(places);
     Header head = pool.head();
-    if (!isCaughtUp || Objects.equals(head, triedOn)) {
+    if (!isCaughtUp || (head.equals(triedOn) && likely.isEmpty())) {
       return;
     }
-    triedOn = head;
-    int places = chain.store().genesis().params().maxTransactions();
-    // The first batch stops short of the last places.
-    int count = places + 2 * LastPlaces.among(places);
+    if (!head.equals(triedOn)) {
+      triedOn = head;
+      // The first batch stops short of the last places.
+      likely = pool.candidates(head, places + 2 * LastPlaces.among(places), Set.of()).nextBatch();
+    }
     try {
-      chain.importer().tryAhead(head, pool.candidates(head, count, Set.of()).nextBatch());
+      chain.importer().tryAhead(head, likely);
     } catch (StateGone headMoved) {
       Setback.STATE_GONE.note(headMoved);
     }

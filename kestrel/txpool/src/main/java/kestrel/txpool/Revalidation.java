@@ -96,7 +96,7 @@ final class Revalidation {
 
   private List<Finding> validateAgain(Header at, List<PooledTransaction> entries) {
     List<Validity> validities =
-        pool.validator().validateAgain(at, entries.stream().map(each -> each.transaction).toList());
+        pool.validator().validateAll(at, entries.stream().map(each -> each.transaction).toList());
     return IntStream.range(0, entries.size())
         .mapToObj(i ->
             validities.get(i) instanceof Validity.Valid valid

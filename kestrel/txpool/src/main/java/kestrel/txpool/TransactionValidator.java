@@ -17,11 +17,6 @@ public interface TransactionValidator {
     return transactions.stream().map(each -> validate(at, each)).toList();
   }
 
-  /** The same for those that it has passed before. */
-  default List<Validity> validateAgain(Header at, List<Transaction> transactions) {
-    return validateAll(at, transactions);
-  }
-
   List<@Nullable TransactionName> names(Header at, List<Transaction> transactions);
 
   /** Whether this block is known to have another program than its parent (X2, X2.2). */

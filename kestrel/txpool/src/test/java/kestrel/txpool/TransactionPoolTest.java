@@ -45,6 +45,28 @@ class TransactionPoolTest extends PoolFixture {
   }
 
   @Test
+  void transactionsAreTriedOnceEachInTheOrderInWhichTheyBecomeReady() {
+    offer(sentBy(1, 2, 0), sentBy(1, 1, 0), sentBy(2, 0, 0));
+    assertThat(pool.takeNewlyReady(9)).containsExactly(sentBy(2, 0, 0));
+
+    offer(sentBy(1, 0, 0));
+
+    assertThat(pool.takeNewlyReady(9))
+        .containsExactly(sentBy(1, 0, 0), sentBy(1, 1, 0), sentBy(1, 2, 0));
+    assertThat(pool.takeNewlyReady(9)).isEmpty();
+  }
+
+  @Test
+  void onlyReadyOnesCountAsTheQueueBehindWhichNothingIsTried() {
+    offer(sentBy(1, 5, 0), sentBy(1, 6, 0), sentBy(2, 0, 0));
+    assertThat(pool.takeNewlyReady(1)).containsExactly(sentBy(2, 0, 0));
+
+    offer(sentBy(3, 0, 0));
+
+    assertThat(pool.takeNewlyReady(1)).isEmpty();
+  }
+
+  @Test
   void aRefusalCarriesTheProgramsReason() {
     chain.broke.add(1);
     assertThat(pool.offer(sentBy(1, 0, 0))).isEqualTo(new SubmitResult.Refused("fee"));

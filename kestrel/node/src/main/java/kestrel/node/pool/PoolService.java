@@ -1,6 +1,5 @@
 package kestrel.node.pool;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -8,8 +7,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -62,17 +61,21 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   /** A client's payment waits for half of this on its way to an author. */
   private static final long NEWS_GAP_MILLIS = 6;
 
+  /** What comes this shortly before its block is left to the block's own workers. */
+  private static final long TRIAL_GAP_MILLIS = 10;
+
   private final TransactionPool pool;
   private final AcceptedTransactions accepted;
   private final Header firstHead;
   private final LongSupplier wallSlot;
   private final long slotsInUnit;
-  private final int placesInBlock;
   private final PoolMaintainer maintainer;
   private final TransactionJournal journal;
   private final NonceIndex nonces;
   private final Resubmitter resubmitter;
   private final Runnable checkSoon;
+  private final AtomicBoolean isTrialDue = new AtomicBoolean();
+  private final Runnable trySoon;
   private final Activity activity;
   private final CopyNeeds copyNeeds;
   private final Executor admitting;
@@ -120,14 +123,9 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
         new PacedTrigger(threads, NodeThread.POOL_NEWS, clock, NEWS_GAP_MILLIS, this::report);
     this.firstHead = chain.store().finalized();
     this.slotsInUnit = chain.store().genesis().params().slotsIn(1);
-    this.placesInBlock = chain.store().genesis().params().maxTransactions();
     this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
     this.pool =
-        new TransactionPool(
-            new Program(chain.importer(), substitutes, this::isNextBlockTaken),
-            limits,
-            firstHead,
-            this);
+        new TransactionPool(new Program(chain.importer(), substitutes), limits, firstHead, this);
     WaitLimit waitLimit =
         new WaitLimit(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait());
     this.accepted = new AcceptedTransactions(pool, limits, waitLimit, this);
@@ -136,6 +134,9 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
+    this.trySoon =
+        new PacedTrigger(
+            threads, NodeThread.POOL_CHECK, clock, TRIAL_GAP_MILLIS, maintainer::tryAhead);
     this.journal = new TransactionJournal(journalDisk, accepted, threads, clock);
     this.nonces = new NonceIndex(chain, substitutes);
     this.resubmitter =
@@ -257,6 +258,9 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     if (local || batchesRunning.get() == 0) {
       isReportDue.set(true);
     }
+    if (transaction.isReady()) {
+      isTrialDue.set(true);
+    }
   }
 
   @Override
@@ -270,6 +274,9 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   public void unlocked() {
     if (isReportDue.getAndSet(false)) {
       reportSoon.run();
+    }
+    if (isTrialDue.getAndSet(false)) {
+      trySoon.run();
     }
   }
 
@@ -337,12 +344,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     }
   }
 
-  private boolean isNextBlockTaken() {
-    return pool.size() >= placesInBlock;
-  }
-
-  private record Program(
-      BlockImporter importer, Substitutes substitutes, BooleanSupplier isNextBlockTaken)
+  private record Program(BlockImporter importer, Substitutes substitutes)
       implements TransactionValidator {
     @Override
     public boolean beginsProgram(Header block) {
@@ -357,15 +359,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
 
     @Override
     public List<Validity> validateAll(Header at, List<Transaction> transactions) {
-      return isNextBlockTaken.getAsBoolean()
-          ? importer.validateForLater(at, transactions)
-          : importer.validate(at, transactions);
-    }
-
-    /** Those that the next block may take are tried afterwards, in its order. */
-    @Override
-    public List<Validity> validateAgain(Header at, List<Transaction> transactions) {
-      return importer.validateForLater(at, transactions);
+      return importer.validate(at, transactions);
     }
 
     @Override
