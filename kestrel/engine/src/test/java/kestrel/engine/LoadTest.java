@@ -68,7 +68,7 @@ class LoadTest {
   }
 
   @Test
-  void slowImportsWhileFinalityIsLateHalveBlocksEachSlotDownToASixteenth() {
+  void slowImportsWhileFinalityIsLateHalveBlocksEachSlotDownToAQuarter() {
     stall(1, 1500);
     assertThat(story.engine.throttle()).as("it may only be cold").isEqualTo(2000);
 
@@ -76,7 +76,7 @@ class LoadTest {
     assertThat(story.engine.throttle()).isEqualTo(500);
 
     stall(4, 1500);
-    assertThat(story.engine.throttle()).isEqualTo(125);
+    assertThat(story.engine.throttle()).isEqualTo(500);
 
     stall(5, 0);
     assertThat(story.engine.throttle()).isEqualTo(2000);
@@ -100,9 +100,9 @@ class LoadTest {
 
     assertThat(story.sentTo(peer, WantTransactions.class))
         .flatExtracting(WantTransactions::shortIds)
-        .hasSize(63);
+        .hasSize(250);
 
-    story.handle(new Event.Pooled(RankedTransaction.equally(offered.subList(0, 250)), false));
+    story.handle(new Event.Pooled(RankedTransaction.equally(offered.subList(0, 1000)), false));
     story.pass(700);
 
     assertThat(story.sentTo(peer, Wants.class).getLast().leastPriority()).isEqualTo(1);

@@ -25,12 +25,15 @@ public final class Load {
     NORMAL(1, 1),
     BUSY(2, 2),
     STRAINED(4, 3),
-    OVERLOADED(8, 4),
-    SWAMPED(16, 5),
+    OVERLOADED(4, 4),
+    SWAMPED(4, 5),
     /** An import is overdue, or events queue for T/2. While that lasts, only reports are wanted. */
-    BEHIND(16, 5);
+    BEHIND(4, 5);
 
-    /** Blocks that the node builds, and its stock of transactions, are so many times smaller. */
+    /**
+     * Blocks that the node builds, and its stock of transactions, are so many times smaller. A
+     * round costs the same whatever its block holds, so below a quarter they only carry less.
+     */
     final int shrinkage;
 
     /** Timeouts, and the pauses in which gossip gathers, are so many times longer. */
