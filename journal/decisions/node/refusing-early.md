@@ -41,7 +41,7 @@ An address's own pace gives it a window of its own. So a wallet's payments that 
 
 **What we got wrong first.**
 
-- Any higher pooled nonce let a transaction pass. So one far nonce opened the way for all of its sender's. Now it must be within 16.
+- Any higher pooled nonce let a transaction pass. So one far nonce opened the way for all of its sender's. We made it stay within 16, and [later undid that](wallets-that-come-back.md).
 - With no pace yet, an address had 16. Worked through for `floods/many-addresses.toml`, that refuses an honest 55 a second for 40 s. Newcomers now share 8,192. Sharing that among addresses not yet refused fails: each refusal raises the others' shares, to six times the total.
 - That was not enough. In a real run the wallets began while the bots were new too, so they had 32, were held, and waited for up to 72 s. Now an address whose payment has overtaken a long backlog gets 1,024.
   Mere promptness would not do as the evidence, since every address is prompt just before an overload.

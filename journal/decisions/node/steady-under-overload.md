@@ -35,7 +35,8 @@ The 8% were of `floods/many-addresses.toml`, cut to 102 s, and half of them were
 **That alone did not cure the flood.** In one more run (shared), half were refused, with a p99 of 46 s. That run was unwell besides: six blocks were backups', and the Ordo for wallets took nothing until 66 s, so one Kestrel had them all.
 Its refusals began about 8 s after the wallets did. Their address also sends two puts a second, which rank with the flood, so we take it that 16 were then surplus, before the address had a pace. Once held, it stayed so.
 So an address that is not held may now have more surplus, by a quarter of its other waiting ones, up to 64. In one run with all those wallets at one Kestrel, none was refused, and their p99 was 7.3 s (shared).
-The outbidders, who also used the Ordo, had a p99 of 16.8 s in both runs, against 6.4 in the first. That is not traced.
+The outbidders, who also used the Ordo, had a p99 of 16.8 s in both runs, against 6.4 in the first.
+A later run's record showed why: every slow one was sent to the Kestrel 10.1 s late, after the Ordo had not answered it.
 
 ## Room comes back evenly
 
@@ -56,6 +57,16 @@ The span also followed the least delay of the last 8U, which an overload raises:
 | Cap every block at 5/4 of the pace, always | Not built. A step in the load would wait for seconds |
 | Cap it so once large blocks have been slow for 3U, and keep a loaded node above 7/8 of the pace | **Chosen.** A crash is over sooner, and needs large blocks to catch up |
 
+That pace is for each slot, so with a fifth of the slots lost the limit still fell round after round, to a sixteenth. In `fast/collapse.toml` on four crowded cores the time went on votes, which cost the same whatever a block holds.
+Authors built blocks of 94 and finalized one a second.
+
+| One run each, shared | Of 45,000, still waiting at 131 s | Blocks finalized by 70 s |
+|---|---|---|
+| Down to a sixteenth | 30,583 | 42 |
+| Never shrinking | 69 | 29 |
+
+So small blocks buy some finality for a great deal of throughput. The quorum's limit alone would not do, since it acts only when a block is finalized. **A loaded node now stops at a quarter,** as that limit does.
+
 ## A node that is itself the slow part
 
 A cold wallet's node, offered 5,000 a second (shared), validated about 1,200. The network's backlog stayed short, so it refused nothing, and answers came over 30 s late: the queue was in the socket.
@@ -65,7 +76,7 @@ A cold wallet's node, offered 5,000 a second (shared), validated about 1,200. Th
 | Read thousands of requests ahead, and time them | Not built. Thirty such connections would fill the bound on bytes, and be dropped |
 | Time how long every read has been full | **Chosen.** It costs no memory. Past U, or T/4 once refused, the address may have 512 waiting |
 
-With 16 in place of 512, refusals in that staging came 7 to 15 s late. A node with a core to itself, offered 6,000, refused 2 to 5 s late, and took 130 to 1,280 a second (both shared). Cold, it could hardly refuse as fast as it was asked. The 512 have only a unit test.
+With 16 in place of 512, refusals in that staging came 7 to 15 s late. A node with a core to itself, offered 6,000, refused 2 to 5 s late, and took 130 to 1,280 a second (both shared). Cold, it could hardly refuse as fast as it was asked. **The 512 were wrong:** [they could shut the door for good](wallets-that-come-back.md).
 
 ## What ranks lowest
 
