@@ -403,6 +403,7 @@ final class SimulatedNode {
       case Effect.Execute(Header header) -> executor.execute(header);
       case Effect.Build build -> executor.build(build);
       case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
+      case Effect.ChangeKeys _ -> throw new IllegalStateException("no simulated node is asked to");
       case Effect.ForCopies _ -> throw new IllegalStateException("no simulated node keeps copies");
       case Effect.Persist persist -> {
         world.promises.persisting(machine, persist, engine.consensus());

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import kestrel.chain.HighestFinalized;
+import kestrel.crypto.Key;
 import kestrel.files.DurableFiles;
 import kestrel.files.FileDisk;
 import kestrel.node.config.Config;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "history",
-    description = "Moves, trusts or skips ahead the signing history of a stopped node or signer.")
+    description = "Moves, trusts or skips ahead the signing history of a node or signer.")
 final class HistoryCommand {
   /** Rounds end at 2^48, and the set must not run out of them. */
   private static final long MAX_SKIP = 1L << 47;
@@ -39,19 +40,27 @@ final class HistoryCommand {
 
   @Command(name = "export", description = "Retires this node's keys and writes their history.")
   void export(
-      @Mixin ConfigOptions config,
-      @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
+      @Mixin ConfigOptions options,
+      @Option(names = "--file", required = true, paramLabel = "FILE") Path file,
+      @Option(names = "--key", paramLabel = "KEY", description = "Only these. It may be repeated.")
+          @Nullable List<Key> named)
       throws IOException, SignerException {
-    try (SlashingProtection logs = ValidatorKeys.openLogs(config.read())) {
-      SigningHistory history = logs.export();
-      if (history.logs().isEmpty()) {
-        throw new OperatorError("this node has no keys, so " + file + " was left as it is");
-      }
-      DurableFiles.write(file, history.toJson());
-      Exports.reportOn(file)
-          .printf(
-              "Wrote %s. This node no longer signs with those %d keys.%n",
-              file, history.logs().size());
+    Config config = options.read();
+    // All the keys go only from a node that is stopped, so that no slip can stop them all.
+    SigningHistory history = named == null ? exportAll(config) : new NodeLogs(config).export(named);
+    if (history.logs().isEmpty()) {
+      throw new OperatorError("this node has no keys, so " + file + " was left as it is");
+    }
+    DurableFiles.write(file, history.toJson());
+    Exports.reportOn(file)
+        .printf(
+            "Wrote %s. This node no longer signs with those %d keys.%n",
+            file, history.logs().size());
+  }
+
+  private static SigningHistory exportAll(Config config) throws SignerException {
+    try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
+      return logs.export();
     }
   }
 
@@ -60,10 +69,15 @@ final class HistoryCommand {
       @Mixin ConfigOptions config,
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
       throws IOException, SignerException {
-    SigningHistory history = SigningHistory.fromJson(Files.readString(file));
-    try (SlashingProtection logs = ValidatorKeys.openLogs(config.read())) {
-      logs.importHistory(history);
-      describe(logs);
+    SigningHistory history = read(file);
+    describe(new NodeLogs(config.read()).add(history.keys(), history));
+  }
+
+  static SigningHistory read(Path file) throws IOException {
+    try {
+      return SigningHistory.fromJson(Files.readString(file));
+    } catch (SignerException e) {
+      throw new OperatorError(file + ": " + e.getMessage(), e);
     }
   }
 
@@ -202,8 +216,15 @@ final class HistoryCommand {
   }
 
   static void describe(SlashingProtection logs) {
-    for (SigningLog log : logs.active()) {
-      System.out.println(log.key() + (log.trusted() ? " is trusted" : " is not trusted"));
+    describe(logs.history());
+  }
+
+  static void describe(SigningHistory history) {
+    for (SigningHistory.Entry entry : history.logs()) {
+      if (!entry.retired()) {
+        SigningLog log = entry.log();
+        System.out.println(log.key() + (log.trusted() ? " is trusted" : " is not trusted"));
+      }
     }
   }
 }

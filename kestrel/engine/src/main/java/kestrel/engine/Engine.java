@@ -147,6 +147,8 @@ public final class Engine {
       case Event.Persisted _ -> complete(consensus::persisted);
       case Event.Signed signed -> complete(() -> signed(signed.signatures()));
       case Event.SigningFailed _ -> complete(consensus::signingFailed);
+      case Event.KeyChangeWanted _ -> complete(consensus::wantKeyChange);
+      case Event.KeysChanged change -> complete(() -> keysChanged(change));
       case Event.Finalized done -> complete(() -> finalized(done));
       case Event.OfPair _ -> complete(() -> arrived(arrivals));
     }
@@ -242,6 +244,11 @@ public final class Engine {
       protocol.authored(new Block(header, requireNonNull(built.get(header.bodyRoot()))));
     }
     consensus.signed(signatures);
+  }
+
+  private void keysChanged(Event.KeysChanged change) {
+    consensus.keysChanged(change);
+    protocol.prove(change.proofs());
   }
 
   private void arrived(KeyHolder.Arrivals arrivals) {

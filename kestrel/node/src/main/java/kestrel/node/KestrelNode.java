@@ -11,6 +11,8 @@ import kestrel.files.FileDisk;
 import kestrel.node.config.Config;
 import kestrel.node.config.IdentityCopy;
 import kestrel.node.disk.SnapshotService;
+import kestrel.node.keys.KeyPort;
+import kestrel.node.keys.Keystore;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.SystemThreads;
@@ -102,7 +104,8 @@ public final class KestrelNode {
 
   private void start(SystemThreads threads) throws IOException, SignerException {
     CompletableFuture<?> libraries = Libraries.load(threads);
-    Signer signer = openSigner();
+    Keystore keystore = new Keystore(config);
+    Signer signer = openSigner(keystore);
 
     // Before the chain is opened, so that the node's own reads do not count against the disk.
     DiskSpeed.report(config.data(), config.chainFolder());
@@ -147,6 +150,9 @@ public final class KestrelNode {
     listeners.push(
         new RpcServer(
             config.rpc().listen(), rpc, threads.executor(NodeThread.RPC), config.threads()));
+    if (config.validator().hasPlaceForKeys()) {
+      listeners.push(new KeyPort(config, keystore, node::change));
+    }
     node.run(transport);
     logStart(finalized, signer);
     if (config.storage().archive()) {
@@ -177,8 +183,8 @@ public final class KestrelNode {
         config.operatorAddressFile(), new Address(asked.host(), server.port()) + "\n");
   }
 
-  private Signer openSigner() throws SignerException {
-    Signer signer = ValidatorKeys.openSigner(config);
+  private Signer openSigner(Keystore keystore) throws SignerException {
+    Signer signer = ValidatorKeys.openSigner(config, keystore);
     files.push(signer);
     signer.warnings().forEach(log::warn);
     return signer;

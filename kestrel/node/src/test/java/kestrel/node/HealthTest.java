@@ -121,6 +121,23 @@ class HealthTest {
   }
 
   @Test
+  void aFoundingKeyThatWasNotToldOfTheLaunchIsNotHeardUntilSlotZero() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      network.freezeFor(-19 * TestNetwork.SLOT_MILLIS);
+      TestNode told = network.start(0, 1);
+      new Launch(folder.resolve("genesis.bin")).end();
+      TestNode forgetful = network.start(2, 3);
+      network.runSlots(8);
+
+      for (TestNode node : List.of(told, forgetful)) {
+        assertThat(requireNonNull(node.overview().launch()).inWords()).contains("Heard 2 of 4");
+      }
+      network.runSlots(14);
+      assertThat(told.overview().memberPeers()).isOne();
+    }
+  }
+
+  @Test
   void aNodeWithAnEmptyFolderOfKeysIsNotHealthy() throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 1)) {
       network.start(0);

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -22,9 +23,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import kestrel.chain.Blockchain;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.files.DurableFiles;
 import kestrel.node.config.Config;
+import kestrel.node.keys.KeyPort;
+import kestrel.node.keys.KeyRequest;
 import kestrel.node.keys.Keystore;
 import kestrel.node.signer.SignerProcess;
 import kestrel.protocol.block.ChainParams;
@@ -69,6 +73,7 @@ class KestrelNodeTest {
               "kestrel_log_lines_dropped_total");
       assertThat(get(config, "/").body()).contains("status.js");
       assertThat(get(config, "/nothing").statusCode()).isEqualTo(404);
+      changeKeysAsOnlyItsOwnerCan(config);
     } finally {
       node.stop();
       assertThat(running).succeedsWithin(PATIENCE);
@@ -258,6 +263,24 @@ class KestrelNodeTest {
       assertThat(running).succeedsWithin(PATIENCE);
       assertThat(signing).succeedsWithin(PATIENCE);
     }
+  }
+
+  private static void changeKeysAsOnlyItsOwnerCan(Config config) throws Exception {
+    List<Key> added = List.of(TestNetwork.key(1));
+    new Keystore(config).add(List.of(TestNetwork.seed(1)));
+    KeyPort.ask(config, KeyRequest.of(KeyRequest.Kind.ADD, added, null));
+    assertThat(new Keystore(config).countSalts()).isOne();
+
+    Path file = config.keyPortFile();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    String whole = Files.readString(file);
+    Files.writeString(file, whole.replaceFirst("0x.*", Hash.ZERO.toString()));
+    KeyRequest export = KeyRequest.of(KeyRequest.Kind.EXPORT, added, null);
+    assertThatThrownBy(() -> KeyPort.ask(config, export)).hasMessageContaining("did not answer");
+    Files.writeString(file, whole);
+    assertThat(KeyPort.ask(config, KeyRequest.of(KeyRequest.Kind.LIST, List.of(), null)).keys())
+        .containsExactlyInAnyOrder(TestNetwork.key(0), TestNetwork.key(1));
   }
 
   private Config configureSigner(Key node) throws Exception {

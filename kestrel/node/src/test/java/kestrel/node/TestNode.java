@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import kestrel.accepted.AcceptedTransactions;
 import kestrel.chain.Blockchain;
@@ -29,6 +31,7 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Address;
 import kestrel.rpc.json.DirectClient;
+import kestrel.signer.KeyChange;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.txpool.TransactionPool;
@@ -64,7 +67,7 @@ final class TestNode {
   TestNode(TestNetwork network, int index, Map<String, String> settings, List<byte[]> seeds) {
     this.network = network;
     this.index = index;
-    this.seeds = seeds;
+    this.seeds = new ArrayList<>(seeds);
     this.random = new SplittableRandom(index);
     String text = "genesis = 'genesis.bin'\ndata = 'node-%d'\nthreads = 2".formatted(index);
     try {
@@ -121,6 +124,14 @@ final class TestNode {
     transactions.cutPower(0);
     keepers.cutPower(0);
     life = null;
+  }
+
+  /** As the command does, it keeps new keys before it asks the node. */
+  CompletableFuture<KeyChange.Result> change(KeyChange change) {
+    if (change instanceof KeyChange.Add add) {
+      seeds.addAll(add.seeds());
+    }
+    return life().wiring().change(change);
   }
 
   /** For a stopped full node. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.security.AlgorithmParameters;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -11,10 +12,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.EncryptedPrivateKeyInfo;
-import javax.crypto.SecretKey;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.PBEParameterSpec;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.scale.DecodeException;
@@ -57,16 +56,37 @@ public final class KeyFile {
         .toList();
   }
 
+  public static byte[] newSalt() {
+    return random(16);
+  }
+
+  /** Empty unless the text is a key of the kind that {@link #encrypt} makes. */
+  public static Optional<byte[]> saltOf(String text) {
+    return parse(text)
+        .flatMap(KeyFile::parametersOf)
+        .filter(parameters -> parameters.getIterationCount() == ITERATIONS)
+        .map(PBEParameterSpec::getSalt);
+  }
+
   public static String encrypt(byte[] seed, char[] password) {
+    return encrypt(seed, new KeyPassword(password), newSalt());
+  }
+
+  /**
+   * Files that have one password may as well have one salt, since to guess it for one opens all.
+   * They then cost one stretching of the password between them.
+   */
+  public static String encrypt(byte[] seed, KeyPassword password, byte[] salt) {
     try {
-      Cipher cipher = Cipher.getInstance(SCHEME);
-      cipher.init(
-          Cipher.ENCRYPT_MODE,
-          keyFrom(password),
-          new PBEParameterSpec(random(16), ITERATIONS, new IvParameterSpec(random(16))));
+      var spec = new PBEParameterSpec(salt, ITERATIONS, new IvParameterSpec(random(16)));
+      AlgorithmParameters ofScheme = AlgorithmParameters.getInstance(SCHEME);
+      ofScheme.init(spec);
       AlgorithmParameters parameters = AlgorithmParameters.getInstance("PBES2");
-      parameters.init(cipher.getParameters().getEncoded());
-      byte[] sealed = cipher.doFinal(new ScaleWriter().raw(ED25519).raw(seed).toBytes());
+      parameters.init(ofScheme.getEncoded());
+      byte[] sealed =
+          password
+              .cipher(Cipher.ENCRYPT_MODE, spec)
+              .doFinal(new ScaleWriter().raw(ED25519).raw(seed).toBytes());
       byte[] der = new EncryptedPrivateKeyInfo(parameters, sealed).getEncoded();
       String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
       return String.join("\n", BEGIN, lines, END, "");
@@ -75,33 +95,54 @@ public final class KeyFile {
     }
   }
 
-  /** Empty if the password is wrong, or the text is no such key: the scheme cannot tell which. */
   public static Optional<byte[]> decrypt(String text, char[] password) {
-    // A stored key may be sealed under its password file's byte order mark too.
-    return open(text, password)
-        .or(() -> open(text, (BYTE_ORDER_MARK + new String(password)).toCharArray()));
+    return decrypt(text, new KeyPassword(password));
   }
 
-  private static Optional<byte[]> open(String text, char[] password) {
+  /** Empty if the password is wrong, or the text is no such key: the scheme cannot tell which. */
+  public static Optional<byte[]> decrypt(String text, KeyPassword password) {
+    // A stored key may be sealed under its password file's byte order mark too.
+    return parse(text)
+        .flatMap(sealed -> open(sealed, password).or(() -> open(sealed, password.marked())));
+  }
+
+  private static Optional<EncryptedPrivateKeyInfo> parse(String text) {
     if (!looksLikeOne(text)) {
       return Optional.empty();
     }
     try {
       String lines = text.substring(text.indexOf(BEGIN) + BEGIN.length(), text.indexOf(END));
-      var sealed = new EncryptedPrivateKeyInfo(Base64.getMimeDecoder().decode(lines));
-      ScaleReader plain = new ScaleReader(sealed.getKeySpec(keyFrom(password)).getEncoded());
-      plain.expect(ED25519, "an Ed25519 key");
-      return Optional.of(plain.raw(SigningKey.SEED_BYTES));
-    } catch (GeneralSecurityException
-        | IOException
-        | IllegalArgumentException
-        | DecodeException _) {
+      return Optional.of(new EncryptedPrivateKeyInfo(Base64.getMimeDecoder().decode(lines)));
+    } catch (IOException | IllegalArgumentException _) {
       return Optional.empty();
     }
   }
 
-  private static SecretKey keyFrom(char[] password) throws GeneralSecurityException {
-    return SecretKeyFactory.getInstance(SCHEME).generateSecret(new PBEKeySpec(password));
+  private static Optional<PBEParameterSpec> parametersOf(EncryptedPrivateKeyInfo sealed) {
+    try {
+      return SCHEME.equals(sealed.getAlgName())
+          ? Optional.of(sealed.getAlgParameters().getParameterSpec(PBEParameterSpec.class))
+          : Optional.empty();
+    } catch (GeneralSecurityException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** OpenSSL knows other schemes too, for which the runtime stretches the password itself. */
+  private static Optional<byte[]> open(EncryptedPrivateKeyInfo sealed, KeyPassword password) {
+    try {
+      Optional<PBEParameterSpec> spec = parametersOf(sealed);
+      PKCS8EncodedKeySpec key =
+          spec.isPresent()
+              ? sealed.getKeySpec(password.cipher(Cipher.DECRYPT_MODE, spec.get()))
+              : sealed.getKeySpec(
+                  SecretKeyFactory.getInstance(SCHEME).generateSecret(password.unstretched()));
+      ScaleReader plain = new ScaleReader(key.getEncoded());
+      plain.expect(ED25519, "an Ed25519 key");
+      return Optional.of(plain.raw(SigningKey.SEED_BYTES));
+    } catch (GeneralSecurityException | IllegalArgumentException | DecodeException _) {
+      return Optional.empty();
+    }
   }
 
   private static byte[] random(int length) {

@@ -133,6 +133,16 @@ final class Mirror {
     hasWritten = true;
   }
 
+  /**
+   * Deletes the file that this process wrote for fewer keys, if a snapshot now has all that it
+   * held. Files would otherwise pile up, one for each key that is added.
+   */
+  void supersede(Mirror earlier) throws IOException {
+    if (hasWritten) {
+      earlier.folder.deleteOwn();
+    }
+  }
+
   private byte[] snapshot(
       List<MirrorFolder.Source> sources, Collection<SigningHistory.Entry> added) {
     load(sources);

@@ -96,6 +96,13 @@ final class MirrorFolder {
     }
   }
 
+  void deleteOwn() throws IOException {
+    if (names().contains(ownName)) {
+      disk.delete(ownName);
+      disk.syncFolder();
+    }
+  }
+
   /**
    * Up to release 0.2.0, all processes with these keys wrote one file. One of them may still be at
    * work, and would stop without it. So that file stays as it is, unless it is damaged.

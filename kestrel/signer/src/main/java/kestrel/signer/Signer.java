@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -51,22 +52,113 @@ public final class Signer implements StatementSigner, AutoCloseable {
 
   private final Map<Key, SigningKey> secrets;
   private final SlashingProtection logs;
+  private final boolean autoResume;
   private @Nullable SignerException failure;
 
-  private Signer(Map<Key, SigningKey> secrets, SlashingProtection logs) {
-    this.secrets = secrets;
+  private Signer(Map<Key, SigningKey> secrets, SlashingProtection logs, boolean autoResume) {
+    this.secrets = new ConcurrentSkipListMap<>(secrets);
     this.logs = logs;
+    this.autoResume = autoResume;
   }
 
   /** Locks the logs and applies S10. */
   public static Signer open(
       Hash genesisHash, List<byte[]> seeds, Disk logDisk, Disk mirrorDisk, boolean autoResume)
       throws SignerException {
-    Map<Key, SigningKey> secrets = new TreeMap<>();
-    seeds.stream().map(SigningKey::fromSeed).forEach(secret -> secrets.put(secret.key(), secret));
+    Map<Key, SigningKey> secrets = secretsOf(seeds);
     return new Signer(
         secrets,
-        SlashingProtection.open(genesisHash, secrets.keySet(), logDisk, mirrorDisk, autoResume));
+        SlashingProtection.open(genesisHash, secrets.keySet(), logDisk, mirrorDisk, autoResume),
+        autoResume);
+  }
+
+  private static Map<Key, SigningKey> secretsOf(List<byte[]> seeds) {
+    Map<Key, SigningKey> secrets = new TreeMap<>();
+    seeds.stream().map(SigningKey::fromSeed).forEach(secret -> secrets.put(secret.key(), secret));
+    return secrets;
+  }
+
+  /**
+   * S11.1. No order of a key that comes or goes may be carried out afterwards, if it was chosen
+   * before.
+   *
+   * @throws SignerException if it is refused, which changes nothing that may sign; or if a write
+   *     fails, after which {@link #hasFailed} is true
+   */
+  public KeyChange.Result change(KeyChange change) throws SignerException {
+    requireWorking();
+    try {
+      return switch (change) {
+        case KeyChange.Add(var seeds, var history) -> add(secretsOf(seeds), history);
+        case KeyChange.Generate(var seeds) -> generate(secretsOf(seeds));
+        case KeyChange.Export(List<Key> keys) -> export(keys);
+        case KeyChange.Look _ -> look();
+      };
+    } catch (SignerException.WriteFailed e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  /** The same, with what orders have made of those logs since. */
+  public KeyChange.Result withPresentLogs(KeyChange.Result result) {
+    var present = result.history().logs().stream().map(old -> logs.entry(old.log().key())).toList();
+    return new KeyChange.Result(
+        result.come(),
+        result.gone(),
+        new SigningHistory(genesisHash(), present),
+        result.warnings());
+  }
+
+  public boolean hasFailed() {
+    return failure != null;
+  }
+
+  /** As if the process were stopped, given the history, and started, but for these keys alone. */
+  private KeyChange.Result add(Map<Key, SigningKey> added, @Nullable SigningHistory history)
+      throws SignerException {
+    Map<Key, @Nullable SigningLog> before = new TreeMap<>();
+    added.keySet().forEach(key -> before.put(key, logOf(key)));
+    if (history != null) {
+      if (!added.keySet().containsAll(history.keys())) {
+        throw new SignerException("the history has a key that does not come with it");
+      }
+      logs.openMore(added.keySet().stream().filter(key -> !logs.isOpen(key)).toList(), true);
+      logs.importHistory(history);
+    }
+    int warned = logs.warnings().size();
+    List<Key> changed =
+        added.keySet().stream()
+            .filter(key -> before.get(key) == null || !before.get(key).equals(logOf(key)))
+            .toList();
+    logs.openMore(changed, autoResume);
+    secrets.putAll(added);
+    return new KeyChange.Result(
+        changed.stream().filter(key -> logOf(key) != null).toList(),
+        changed.stream().filter(key -> logOf(key) == null).toList(),
+        new SigningHistory(genesisHash(), added.keySet().stream().map(logs::entry).toList()),
+        logs.takeWarningsAfter(warned));
+  }
+
+  /** An empty history that says it is whole trusts no log that has anything in it (S11). */
+  private KeyChange.Result generate(Map<Key, SigningKey> made) throws SignerException {
+    List<SigningHistory.Entry> empty =
+        made.keySet().stream()
+            .map(key -> new SigningHistory.Entry(SigningLog.empty(key, true), true))
+            .toList();
+    return add(made, new SigningHistory(genesisHash(), empty));
+  }
+
+  private KeyChange.Result look() {
+    var held = logs().stream().map(log -> new SigningHistory.Entry(log, false)).toList();
+    return new KeyChange.Result(
+        List.of(), List.of(), new SigningHistory(genesisHash(), held), List.of());
+  }
+
+  private KeyChange.Result export(List<Key> keys) throws SignerException {
+    SigningHistory history = logs.export(keys);
+    keys.forEach(secrets::remove);
+    return new KeyChange.Result(List.of(), keys, history, List.of());
   }
 
   /** The public key of a seed. */
@@ -76,14 +168,18 @@ public final class Signer implements StatementSigner, AutoCloseable {
 
   /** The logs of the keys that may sign, for consensus to start from. */
   public List<SigningLog> logs() {
-    return logs.active();
+    return logs.active().stream().filter(log -> secrets.containsKey(log.key())).toList();
   }
 
   /** S13: for each key that may sign. They must not leave this process. */
   public Map<Key, ClaimSecret> claimSecrets() {
+    return claimSecrets(logs().stream().map(SigningLog::key).toList());
+  }
+
+  public Map<Key, ClaimSecret> claimSecrets(List<Key> keys) {
     Map<Key, ClaimSecret> byKey = new TreeMap<>();
-    for (SigningLog log : logs()) {
-      byKey.put(log.key(), ClaimSecret.of(message -> sign(log.key(), message), genesisHash()));
+    for (Key key : keys) {
+      byKey.put(key, ClaimSecret.of(message -> sign(key, message), genesisHash()));
     }
     return byKey;
   }

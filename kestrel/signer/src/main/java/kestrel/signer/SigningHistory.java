@@ -143,6 +143,10 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
     }
   }
 
+  public List<Key> keys() {
+    return logs.stream().map(entry -> entry.log().key()).distinct().toList();
+  }
+
   @Override
   public void write(ScaleWriter out) {
     out.ascii(STORED_FORMAT).hash(genesisHash).list(logs, ScaleWriter::put);

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The durable logs of one node's keys (S1) with their mirror (S10), and an operator's commands on
- * them (S11). It holds no secret. Opening it takes the lock, so the commands need the node stopped.
+ * them (S11). It holds no secret. Opening it takes the lock, so a running process carries the
+ * commands out itself.
  *
  * <p>Damage to the newest change looks like a write torn by a power cut, and is dropped like one.
  * That is safe because a lost vote or seal shows in the mirror, and a change that takes trust away
@@ -43,9 +44,9 @@ public final class SlashingProtection implements AutoCloseable {
   private final Disk disk;
   private final Disk mirrorDisk;
   private final RecordFile file;
-  private final Mirror mirror;
   private final Map<Key, SigningHistory.Entry> entries = new TreeMap<>();
   private final List<String> warnings = new ArrayList<>();
+  private Mirror mirror;
 
   private SlashingProtection(Hash genesisHash, Set<Key> keys, Disk disk, Disk mirrorDisk)
       throws IOException, SignerException {
@@ -58,9 +59,7 @@ public final class SlashingProtection implements AutoCloseable {
     if (contents != null) {
       load(contents);
     }
-    Mirror found = new Mirror(mirrorDisk, genesisHash, keys);
-    boolean isUpgraded = Migrations.upgradeMirror(found, keys, entries);
-    this.mirror = isUpgraded ? new Mirror(mirrorDisk, genesisHash, keys) : found;
+    this.mirror = readMirror(mirrorDisk, genesisHash, Set.copyOf(keys), entries);
     if (contents != null && (contents.ending() == RecordFile.Ending.TORN || mirror.isTorn())) {
       warnings.add(
           "the last change to "
@@ -69,21 +68,27 @@ public final class SlashingProtection implements AutoCloseable {
     }
   }
 
+  private static Mirror readMirror(
+      Disk disk, Hash genesisHash, Set<Key> keys, Map<Key, SigningHistory.Entry> entries)
+      throws IOException {
+    Mirror found = new Mirror(disk, genesisHash, keys);
+    boolean isUpgraded = Migrations.upgradeMirror(found, new TreeSet<>(keys), entries);
+    return isUpgraded ? new Mirror(disk, genesisHash, keys) : found;
+  }
+
   /** Locks the logs, creates those that are missing, and applies S10. */
   public static SlashingProtection open(
       Hash genesisHash, Collection<Key> keys, Disk disk, Disk mirrorDisk, boolean autoResume)
       throws SignerException {
     try {
       if (!disk.lock()) {
-        throw new SignerException(
+        throw new SignerException.Locked(
             "another process has locked the signing log in " + disk + "; stop it first");
       }
       try {
         SlashingProtection logs =
             new SlashingProtection(genesisHash, new TreeSet<>(keys), disk, mirrorDisk);
-        logs.keys.forEach(key -> logs.checkAtStart(key, autoResume));
-        logs.rewrite(
-            logs.own().filter(entry -> !entry.retired() && !logs.standsBack(entry)).toList());
+        logs.takeUpMirror(logs.keys, autoResume);
         return logs;
       } catch (IOException | SignerException e) {
         disk.close();
@@ -96,6 +101,38 @@ public final class SlashingProtection implements AutoCloseable {
     }
   }
 
+  private void takeUpMirror(Collection<Key> opened, boolean autoResume) throws IOException {
+    opened.forEach(key -> checkAtStart(key, autoResume));
+    rewrite(
+        own()
+            .filter(entry ->
+                opened.contains(entry.log().key())
+                    ? !entry.retired() && !standsBack(entry)
+                    : isAtWork(entry))
+            .toList());
+  }
+
+  /** S11.1: applies S10 to these keys as a start would, and changes no other key's log. */
+  void openMore(Collection<Key> opened, boolean autoResume) throws SignerException {
+    if (opened.isEmpty()) {
+      return;
+    }
+    try {
+      Mirror earlier = mirror;
+      keys.addAll(opened);
+      mirror = readMirror(mirrorDisk, genesisHash, Set.copyOf(keys), entries);
+      takeUpMirror(opened, autoResume);
+      mirror.supersede(earlier);
+    } catch (IOException e) {
+      throw writeFailure(e);
+    }
+  }
+
+  /** Whether S10 has been applied to this key's log. */
+  boolean isOpen(Key key) {
+    return keys.contains(key);
+  }
+
   /** The logs of the keys that may sign: those that are not retired. */
   public List<SigningLog> active() {
     return own().filter(entry -> !entry.retired()).map(SigningHistory.Entry::log).toList();
@@ -106,10 +143,30 @@ public final class SlashingProtection implements AutoCloseable {
     return List.copyOf(warnings);
   }
 
+  /** Gives those that came after the first so many, and forgets all. */
+  List<String> takeWarningsAfter(int count) {
+    List<String> later = List.copyOf(warnings.subList(count, warnings.size()));
+    warnings.clear();
+    return later;
+  }
+
   /** Durably retires the keys, and then gives their history. */
   public SigningHistory export() throws SignerException {
+    return export(keys);
+  }
+
+  /** The same for only these. It may be repeated for a key that the node no longer has. */
+  public SigningHistory export(Collection<Key> named) throws SignerException {
+    for (Key key : named) {
+      if (!keys.contains(key) && !(entries.containsKey(key) && entry(key).retired())) {
+        throw new SignerException("this node does not have the key " + key);
+      }
+    }
     List<SigningHistory.Entry> retiring =
-        active().stream().map(log -> new SigningHistory.Entry(log, true)).toList();
+        active().stream()
+            .filter(log -> named.contains(log.key()))
+            .map(log -> new SigningHistory.Entry(log, true))
+            .toList();
     put(retiring);
     try {
       // The mirror first, since the next opening then finishes what a crash cuts short (S10).
@@ -118,11 +175,12 @@ public final class SlashingProtection implements AutoCloseable {
     } catch (IOException e) {
       throw writeFailure(e);
     }
-    return history();
+    return new SigningHistory(
+        genesisHash, named.stream().distinct().sorted().map(this::entry).toList());
   }
 
   /** The logs as they stand, without retiring them. */
-  SigningHistory history() {
+  public SigningHistory history() {
     return new SigningHistory(genesisHash, own().toList());
   }
 
@@ -413,6 +471,7 @@ public final class SlashingProtection implements AutoCloseable {
   }
 
   private SignerException writeFailure(IOException cause) {
-    return new SignerException("cannot write " + file + " or its mirror: " + cause, cause);
+    return new SignerException.WriteFailed(
+        "cannot write " + file + " or its mirror: " + cause, cause);
   }
 }

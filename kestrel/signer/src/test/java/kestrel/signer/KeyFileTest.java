@@ -2,6 +2,10 @@ package kestrel.signer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Base64;
+import javax.crypto.EncryptedPrivateKeyInfo;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import kestrel.crypto.Key;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +20,22 @@ class KeyFileTest {
     assertThat(KeyFile.decrypt(file, PASSWORD)).get().isEqualTo(seed);
     assertThat(KeyFile.decrypt(file, "sesame".toCharArray())).isEmpty();
     assertThat(KeyFile.decrypt(file.replaceFirst("\n.", "\n"), PASSWORD)).isEmpty();
+  }
+
+  @Test
+  void filesWithOneSaltAreStillOpenedByTheRuntimesOwnScheme() throws Exception {
+    KeyPassword password = new KeyPassword(PASSWORD);
+    byte[] salt = KeyFile.newSalt();
+    byte[] seed = KeyFile.newSeed();
+    String file = KeyFile.encrypt(seed, password, salt);
+    var sealed =
+        new EncryptedPrivateKeyInfo(Base64.getMimeDecoder().decode(file.replaceAll("-----.*", "")));
+    var factory = SecretKeyFactory.getInstance(sealed.getAlgName());
+
+    assertThat(sealed.getKeySpec(factory.generateSecret(new PBEKeySpec(PASSWORD))).getEncoded())
+        .endsWith(seed);
+    assertThat(KeyFile.saltOf(file)).get().isEqualTo(salt);
+    assertThat(KeyFile.encrypt(seed, password, salt)).isNotEqualTo(file);
   }
 
   /** Made for this test by: openssl genpkey -algorithm ed25519 -aes-256-cbc. */

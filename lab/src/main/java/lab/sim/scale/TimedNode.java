@@ -203,7 +203,7 @@ final class TimedNode {
       case Effect.Store(Block block) -> store(block);
       case Effect.Execute(Header header) -> execute(header);
       case Effect.Build build -> build(build);
-      case Effect.KeepHighSlot _, Effect.Forget _ -> {}
+      case Effect.KeepHighSlot _, Effect.Forget _, Effect.ChangeKeys _ -> {}
       case Effect.Persist _ -> after(Costs.SYNC, () -> handle(new Event.Persisted()));
       case Effect.Sign(List<SigningRequest> orders) -> after(Costs.SYNC, () -> sign(orders));
       case Effect.Finalize finalize ->

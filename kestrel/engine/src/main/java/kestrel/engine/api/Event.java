@@ -1,6 +1,7 @@
 package kestrel.engine.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -14,6 +15,8 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.pair.Reply;
 import kestrel.protocol.pair.SignerMessage;
+import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningResult;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Heartbeat;
@@ -23,6 +26,7 @@ import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Answer;
 import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKeptOf;
+import kestrel.protocol.wire.Hello;
 import kestrel.protocol.wire.KeptOf;
 import kestrel.protocol.wire.KeptPage;
 import kestrel.protocol.wire.Message;
@@ -129,6 +133,24 @@ public sealed interface Event {
 
   /** Answers {@link Effect.Sign} or {@link Effect.Persist}: nothing more is signed (S3). */
   record SigningFailed() implements Event {}
+
+  /** An operator's change of keys waits for an {@link Effect.ChangeKeys}. */
+  record KeyChangeWanted() implements Event {}
+
+  /**
+   * Answers {@link Effect.ChangeKeys}. The finalized chain has been read for the logs (S13.3).
+   *
+   * @param come these take the place of any with the same key
+   * @param challenge newly drawn
+   * @param proofs of all the keys that the node now has (N3)
+   */
+  record KeysChanged(
+      List<Key> gone,
+      List<SigningLog> come,
+      Map<Key, ClaimSecret> claimSecrets,
+      Challenge challenge,
+      List<Hello.Proof> proofs)
+      implements Event {}
 
   /** Answers {@link Effect.Finalize}, with the rules in the new F's state if it has any (X12). */
   record Finalized(@Nullable StakeRules rules) implements Event {

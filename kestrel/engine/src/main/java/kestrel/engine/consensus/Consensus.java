@@ -440,6 +440,18 @@ public final class Consensus implements SyncView, SyncInputs {
     writes.signingFailed();
   }
 
+  /** S11.1. */
+  public void wantKeyChange() {
+    writes.wantKeyChange();
+  }
+
+  public void keysChanged(Event.KeysChanged change) {
+    keys.change(change, freshness);
+    if (!change.come().isEmpty()) {
+      claims.hearOthersOutAgain();
+    }
+  }
+
   /** The second half of F9's Finalize. */
   public void finalized() {
     Justification mark = finalizing.finish(placement);
@@ -494,6 +506,9 @@ public final class Consensus implements SyncView, SyncInputs {
    * allows.
    */
   public boolean fireRule() {
+    if (writes.beginKeyChange()) {
+      return true;
+    }
     if (isDiverged()) {
       return false;
     }

@@ -119,8 +119,8 @@ public final class BlockTree {
     return byFirstHalf.get(firstHalfOf(beat.head()));
   }
 
-  public boolean hasFreshHead(Beat beat) {
-    return headOf(beat) instanceof LiveBlock head && head.isFresh;
+  public boolean hasFreshHead(Beat beat, int generation) {
+    return headOf(beat) instanceof LiveBlock head && head.freshness >= generation;
   }
 
   private static Hash firstHalfOf(Hash hash) {
@@ -182,7 +182,7 @@ public final class BlockTree {
     LiveBlock block = new LiveBlock(header, parent.nextAuthors);
     block.linkTo(parent);
     block.rejected = parent.rejected;
-    block.isFresh = parent.isFresh || freshness.isEchoedBy(header);
+    block.freshness = Math.max(parent.freshness, freshness.generationOf(header));
     parent.children.add(block);
     index(block);
     turns.noteLive(block);
@@ -275,7 +275,7 @@ public final class BlockTree {
   /** G8: no block so far is newer than the challenge that this leads to. */
   public void renewChallenge(Challenge run) {
     freshness.renew(run);
-    blocks.values().forEach(block -> block.isFresh = false);
+    blocks.values().forEach(block -> block.freshness = 0);
   }
 
   /** G13: a block that echoes a claim of this run is fresh. */

@@ -22,6 +22,16 @@ public final class Freshness {
 
   private static final int FORMER_PEERS = 16;
 
+  /** The generation of what is fresh for the process, and for the keys that it started with. */
+  public static final int OF_PROCESS = 1;
+
+  /** Far more changes than can come while one key waits for its first echo. */
+  private static final int LATER_RUNS = 1024;
+
+  /** S11.1: the generation of each run that was drawn for keys which came later. */
+  private final Map<Long, Integer> laterRuns = new BoundedMap<>(LATER_RUNS);
+
+  private int lastGeneration = OF_PROCESS;
   private Challenge challenge;
 
   /** S13: it follows from the challenge, so each of this process's claims is as good as that. */
@@ -63,6 +73,15 @@ public final class Freshness {
     run = signersChoice;
   }
 
+  /**
+   * S11.1: keys have come, whose values bear this run. Gives their generation. What is fresh for
+   * one generation is so for all the earlier ones.
+   */
+  public int addRun(long laterRun) {
+    laterRuns.put(laterRun, ++lastGeneration);
+    return lastGeneration;
+  }
+
   /** Lists the process's challenge with these, and remembers the fold. */
   public Folded foldWith(Collection<Challenge> others) {
     Folded folded = new Folded(Stream.concat(Stream.of(challenge), others.stream()).toList());
@@ -95,8 +114,17 @@ public final class Freshness {
     }
   }
 
-  boolean isEchoedBy(Header header) {
-    return isAmong(header.echo()) && !reloaded.contains(header.hash());
+  int generationOf(Header header) {
+    return reloaded.contains(header.hash()) ? 0 : generationOf(header.echo());
+  }
+
+  /** The latest generation for which an echo of these would make a block fresh, or else 0. */
+  public int generationOf(List<Challenge> values) {
+    int latest = isAmong(values) ? OF_PROCESS : 0;
+    for (Challenge value : laterRuns.isEmpty() ? List.<Challenge>of() : values) {
+      latest = Math.max(latest, laterRuns.getOrDefault(Claim.of(value).run(), 0));
+    }
+    return latest;
   }
 
   /** Whether an echo of these would make a block fresh. */

@@ -33,8 +33,8 @@ public final class LiveBlock {
   public final List<LiveBlock> children = new ArrayList<>(1);
   public BlockStatus status = BlockStatus.HEADER;
 
-  /** S2: it, or an ancestor, echoes this process's challenge. */
-  public boolean isFresh;
+  /** S2: the latest generation (see {@link Freshness}) of which it or an ancestor has an echo. */
+  public int freshness;
 
   /** The rejected block on its chain, which may be itself. */
   public @Nullable LiveBlock rejected;
@@ -99,6 +99,11 @@ public final class LiveBlock {
     bytesAboveFinalized = 0;
     authorsFrom = this;
     firstChange = null;
+  }
+
+  /** S2: whether it was made after this process started. */
+  public boolean isFresh() {
+    return freshness >= Freshness.OF_PROCESS;
   }
 
   public long number() {

@@ -61,6 +61,10 @@ public final class Peer {
   public @Nullable Hello hello;
   Set<Feature> features = Set.of();
   List<Key> provedKeys = List.of();
+
+  /** Those of this node's own Hello. */
+  List<Hello.Proof> shownProofs = List.of();
+
   public WorkLedger.Account account;
 
   /** The member or the pinned identity that pays for it, if its address does not. */

@@ -1,6 +1,7 @@
 package kestrel.engine.peers;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,6 +19,8 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.Unreached;
+import kestrel.engine.validator.KeyState;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Feature;
@@ -36,6 +39,7 @@ public final class PeerConnections {
   /** While finality lags a silent peer may only be busy, and greeting it again is more work. */
   private static final int LENIENCE = 3;
 
+  private static final String NEW_KEYS = "this node has new keys to show";
   private static final long FAREWELL_MILLIS = 1000;
   private static final long OLDER_CONNECTION_MILLIS = 5000;
   private static final long BAN_MILLIS = 60_000;
@@ -100,7 +104,8 @@ public final class PeerConnections {
     } else if (bans.get(peer.identity) instanceof Ban ban && ban.untilMillis > context.now()) {
       close(peer, ban.reason);
     } else if (outlivesDuplicates(peer)) {
-      context.send(peer, hello(connection.local()));
+      peer.shownProofs = proofsToShow();
+      context.send(peer, hello(connection.local(), peer.shownProofs));
       context.send(peer, status);
       timer.after(GREETING_MILLIS);
     }
@@ -283,11 +288,45 @@ public final class PeerConnections {
     whenGone.accept(peer);
   }
 
-  /** Proofs are shown only in a Hello (N3), so the peers that got the old ones are met again. */
+  /**
+   * Proofs are shown only in a Hello (N3). A node that had no key loses no vote by meeting all its
+   * peers again at once.
+   */
   public void prove(List<Hello.Proof> proofs) {
+    boolean areFirst = context.settings.proofs().isEmpty() && !proofs.isEmpty();
     context.settings = context.settings.withProofs(proofs);
-    List.copyOf(context.connections.values())
-        .forEach(peer -> close(peer, "this node has new keys to show"));
+    if (areFirst) {
+      List.copyOf(context.connections.values()).forEach(peer -> close(peer, NEW_KEYS));
+    }
+  }
+
+  /** N3: before a launch, a proved key is taken for one that will vote. */
+  private List<Hello.Proof> proofsToShow() {
+    if (context.consensus.clock().slot() >= 0) {
+      return context.settings.proofs();
+    }
+    Set<Key> trusted =
+        context.consensus.keyStates().stream()
+            .filter(KeyState::trusted)
+            .map(KeyState::key)
+            .collect(toSet());
+    return context.settings.proofs().stream().filter(own -> trusted.contains(own.key())).toList();
+  }
+
+  /** N3: one at a time, so that the keys which are voting lose nothing by it. */
+  private void meetOneAgainIfMisled() {
+    List<Hello.Proof> proofs = proofsToShow();
+    context.peers().stream()
+        .filter(peer -> !peer.shownProofs.equals(proofs))
+        .filter(peer ->
+            room.knownSets()
+                .anyMatch(set -> provesMember(proofs, set) != provesMember(peer.shownProofs, set)))
+        .findFirst()
+        .ifPresent(peer -> close(peer, NEW_KEYS));
+  }
+
+  private static boolean provesMember(List<Hello.Proof> proofs, ValidatorSet set) {
+    return proofs.stream().anyMatch(proof -> set.contains(proof.key()));
   }
 
   public void advance() {
@@ -297,6 +336,7 @@ public final class PeerConnections {
     if (silenceTimer.fires()) {
       silenceTimer.after(context.params.gossipMillis());
       context.peers().forEach(this::countSilence);
+      meetOneAgainIfMisled();
     }
     dialler.advance();
   }
@@ -347,18 +387,14 @@ public final class PeerConnections {
         .toList();
   }
 
-  private Hello hello(Address local) {
+  private Hello hello(Address local, List<Hello.Proof> proofs) {
     NetworkSettings settings = context.settings;
     Address address = settings.advertise() == null ? local : settings.advertise();
     boolean isHidden =
         !book.pins.admitsOthers || (settings.advertise() == null && !settings.discovery());
     Hash genesisHash = context.consensus.genesis().hash();
     return new Hello(
-        Hello.VERSION,
-        genesisHash,
-        settings.client(),
-        isHidden ? "" : address.toString(),
-        settings.proofs());
+        Hello.VERSION, genesisHash, settings.client(), isHidden ? "" : address.toString(), proofs);
   }
 
   /** N1: both ends come to keep the same one of two connections, without a word about it. */

@@ -65,7 +65,7 @@ public final class ChainProgress {
 
   public void noteFinalized() {
     finalizedMillis = clock.timerMillis();
-    hasFinalizedEcho |= tree.finalized().isFresh;
+    hasFinalizedEcho |= tree.finalized().isFresh();
     caughtUp |= hasFinalizedEcho;
   }
 
@@ -85,7 +85,7 @@ public final class ChainProgress {
 
   /** Whether the node still waits for a block to echo its challenge. */
   public boolean needsEcho() {
-    return !hasFinalizedEcho && !tree.head().isFresh;
+    return !hasFinalizedEcho && !tree.head().isFresh();
   }
 
   boolean hasLongStalled() {

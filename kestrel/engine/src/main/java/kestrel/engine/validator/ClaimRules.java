@@ -81,11 +81,16 @@ public final class ClaimRules {
     voices.clear();
   }
 
+  /** S11.1: a key has come, whose votes the node may not have been following. */
+  public void hearOthersOutAgain() {
+    heardOutMillis = Long.MAX_VALUE;
+    voices.clear();
+  }
+
   /** N13: the node has heard no vote or heartbeat since then, so the waits it was in begin anew. */
   public void listenAgain(long deafSinceMillis) {
     if (heardOutMillis > deafSinceMillis) {
-      heardOutMillis = Long.MAX_VALUE;
-      voices.clear();
+      hearOthersOutAgain();
     }
     boolean wasBrief = clock.timerMillis() - deafSinceMillis < params.unitMillis();
     for (LocalValidator own : keys.active()) {
@@ -130,7 +135,7 @@ public final class ClaimRules {
   /** F has moved to a block that was marked at this position. */
   public void noteMark(Position mark, boolean hasFollowedRound) {
     for (LocalValidator own : keys.active()) {
-      own.mayHaveLeftSet &= !tree.finalized().isFresh;
+      own.mayHaveLeftSet &= tree.finalized().freshness < own.arrival.generation();
       own.noteFinalized(tree.finalized(), mark);
       if (hasFollowedRound && progress.isCaughtUp()) {
         own.claimant.quiet.noteMove();

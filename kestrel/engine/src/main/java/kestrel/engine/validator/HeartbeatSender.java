@@ -120,7 +120,7 @@ public final class HeartbeatSender {
     }
     BlockId finalized = tree.finalized().header.id();
     BlockId named = target.number() > finalized.number() ? target : finalized;
-    return Commitment.to(named.hash()).toChallenge(own.isAdmitted() ? 0 : freshness.run());
+    return Commitment.to(named.hash()).toChallenge(own.isAdmitted() ? 0 : runOf(own));
   }
 
   private Beat.Standing standingOf(LocalValidator own) {
@@ -230,6 +230,11 @@ public final class HeartbeatSender {
   }
 
   private Challenge ownValueOf(LocalValidator own) {
-    return requireNonNullElse(own.claimMessage(tree.finalized()), freshness.challenge());
+    Challenge challenge = requireNonNullElse(own.arrival.challenge(), freshness.challenge());
+    return requireNonNullElse(own.claimMessage(tree.finalized()), challenge);
+  }
+
+  private long runOf(LocalValidator own) {
+    return own.arrival.challenge() instanceof Challenge its ? Claim.of(its).run() : freshness.run();
   }
 }

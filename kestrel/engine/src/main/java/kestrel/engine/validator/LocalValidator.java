@@ -19,6 +19,7 @@ public sealed class LocalValidator permits SharedValidator {
   final Listening listening;
   final Claimant claimant;
 
+  KeyArrival arrival = KeyArrival.WITH_PROCESS;
   SigningLog log;
   boolean voting;
 
@@ -95,7 +96,7 @@ public sealed class LocalValidator permits SharedValidator {
 
   /** S6.2: since when, on the timer, it has listened for a twin. */
   long listeningSinceMillis(long nodeStartedMillis) {
-    return nodeStartedMillis;
+    return Math.max(nodeStartedMillis, arrival.timerMillis());
   }
 
   /** C5: whether this node would know that the key's log was made for a launch. */

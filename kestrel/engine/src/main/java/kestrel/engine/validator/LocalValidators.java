@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
+import kestrel.engine.api.Event;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.BlockTree;
+import kestrel.engine.forkchoice.Freshness;
 import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.RoundState;
@@ -71,18 +75,44 @@ public final class LocalValidators {
     this.rolls = rolls;
     this.writes = writes;
     this.startedMillis = clock.timerMillis();
-    List<LocalValidator> held = new ArrayList<>();
-    long run = Claim.runOf(start.challenge());
-    for (SigningLog log : start.logs()) {
-      ClaimSecret secret = requireNonNull(start.claimSecrets().get(log.key()));
-      Claimant claimant =
-          new Claimant(new ClaimSource.Own(secret, params), run, params, startedMillis);
-      held.add(new LocalValidator(log, params, claimant));
-    }
-    replace(held);
+    replace(validatorsOf(start.logs(), start.claimSecrets(), Claim.runOf(start.challenge())));
     if (start.launch()) {
       ascending.forEach(this::launch);
     }
+  }
+
+  private List<LocalValidator> validatorsOf(
+      List<SigningLog> logs, Map<Key, ClaimSecret> secrets, long run) {
+    List<LocalValidator> made = new ArrayList<>();
+    for (SigningLog log : logs) {
+      ClaimSource source = new ClaimSource.Own(requireNonNull(secrets.get(log.key())), params);
+      made.add(
+          new LocalValidator(log, params, new Claimant(source, run, params, clock.timerMillis())));
+    }
+    return made;
+  }
+
+  /** S11.1: the keys that neither come nor go notice nothing. */
+  public void change(Event.KeysChanged change, Freshness freshness) {
+    long run = Claim.of(change.challenge()).run();
+    List<LocalValidator> come = validatorsOf(change.come(), change.claimSecrets(), run);
+    Set<Key> affected = new HashSet<>(change.gone());
+    come.forEach(own -> affected.add(own.key));
+    writes.keysChanged(affected);
+    Stream<LocalValidator> staying = ascending.stream().filter(own -> !affected.contains(own.key));
+    replace(Stream.concat(staying, come.stream()).toList());
+    if (come.isEmpty()) {
+      return;
+    }
+    KeyArrival now = new KeyArrival(clock.timerMillis(), freshness.addRun(run), change.challenge());
+    for (LocalValidator own : come) {
+      own.arrival = now;
+      heartbeats.of(own.key).forEach(beat -> noteHeld(own.key, beat));
+    }
+    votes.save(Long.MAX_VALUE).votes().stream()
+        .filter(vote -> affected.contains(vote.voter()))
+        .forEach(this::noteHeld);
+    repeatLoggedVotes(come);
   }
 
   public boolean isEmpty() {
@@ -105,10 +135,14 @@ public final class LocalValidators {
 
   /** S3.2: on starting and on entering a set, the logs' votes for it are held. */
   public void repeatLoggedVotes() {
+    repeatLoggedVotes(ascending);
+  }
+
+  private void repeatLoggedVotes(List<LocalValidator> ofThese) {
     if (failed) {
       return;
     }
-    for (LocalValidator own : ascending) {
+    for (LocalValidator own : ofThese) {
       for (Ballot ballot : own.log.votes()) {
         if (ballot.position().setId() == votes.position().setId()) {
           order(own, new SigningRequest.Repeat(own.key, ballot));
@@ -148,8 +182,15 @@ public final class LocalValidators {
   }
 
   /** S2: no earlier run can have signed for such a slot, if the clocks were right. */
-  boolean isNew(long slot) {
-    return isNew(slot, startedMillis);
+  boolean isNew(LocalValidator own, long slot) {
+    return isNew(slot, Math.max(startedMillis, own.arrival.timerMillis()));
+  }
+
+  /** S9, as if the process had started when this key came. */
+  boolean isCaughtUp(LocalValidator own) {
+    return own.arrival.generation() == Freshness.OF_PROCESS
+        ? progress.isCaughtUp()
+        : tree.finalized().freshness >= own.arrival.generation();
   }
 
   private boolean isNew(long slot, long sinceMillis) {
@@ -228,7 +269,7 @@ public final class LocalValidators {
         && heartbeats.agrees(beat)
         && beat.standing() != Beat.Standing.UNTRUSTED) {
       long sinceMillis = own.listeningSinceMillis(startedMillis);
-      own.listening.hear(tree.hasFreshHead(beat), clock.timerMillis());
+      own.listening.hear(tree.hasFreshHead(beat, own.arrival.generation()), clock.timerMillis());
       if (!own.isAdmitted() && isNew(beat.slot(), sinceMillis)) {
         own.listening.yieldUnlessItOutranks(beat, own.voting, clock.timerMillis());
       }
@@ -267,11 +308,15 @@ public final class LocalValidators {
         active().stream()
             .filter(own -> !own.voting && !standsDown(own) && !isListening(own))
             .toList();
-    if (ready.isEmpty() || !isVouchedFor()) {
-      return false;
+    Map<Integer, Boolean> isVouched = new HashMap<>();
+    boolean any = false;
+    for (LocalValidator own : ready) {
+      if (isVouched.computeIfAbsent(own.arrival.generation(), this::isVouchedFor)) {
+        own.resume(votes.position());
+        any = true;
+      }
     }
-    ready.forEach(own -> own.resume(votes.position()));
-    return true;
+    return any;
   }
 
   /**
@@ -378,14 +423,14 @@ public final class LocalValidators {
   }
 
   /** S8. It is asked after every input while a key is silent, and seldom do so many beat. */
-  private boolean isVouchedFor() {
+  private boolean isVouchedFor(int generation) {
     if (!heartbeats.hasQuorum()) {
       return false;
     }
-    Set<Challenge> freshRolls = rolls.freshFolds();
+    Set<Challenge> freshRolls = rolls.freshFolds(generation);
     return heartbeats.hasQuorum(beat ->
         beat.standing() != Beat.Standing.UNTRUSTED
-            && (tree.hasFreshHead(beat) || freshRolls.contains(beat.rollFold()))
+            && (tree.hasFreshHead(beat, generation) || freshRolls.contains(beat.rollFold()))
             && !beat.position().isAfter(votes.position()));
   }
 

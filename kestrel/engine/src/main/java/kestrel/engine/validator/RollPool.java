@@ -138,10 +138,10 @@ public final class RollPool {
         .orElse(plain);
   }
 
-  /** S8: a heartbeat that names one of these was signed after this process began. */
-  Set<Challenge> freshFolds() {
+  /** S8: a heartbeat that names one of these was signed after that generation began. */
+  Set<Challenge> freshFolds(int generation) {
     return held.stream()
-        .filter(each -> freshness.isAmong(each.roll.values()))
+        .filter(each -> freshness.generationOf(each.roll.values()) >= generation)
         .map(Held::fold)
         .collect(toSet());
   }

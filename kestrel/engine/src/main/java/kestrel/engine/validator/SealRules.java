@@ -29,7 +29,7 @@ public record SealRules(
         && isFreeToSeal(own, slot)
         && !own.isFenced(parent)
         // Headers are enough to follow the rounds, so the head may be far below what is final.
-        && (progress.isCaughtUp() || keys.estimate().isValid())
+        && (keys.isCaughtUp(own) || keys.estimate().isValid())
         && keys.isBorneOut(slot)
         && (!keys.isPastLease(key, slot) || isBacked());
   }
@@ -88,7 +88,7 @@ public record SealRules(
 
   private boolean isFreeToSeal(LocalValidator own, long slot) {
     return own.voting
-        && keys.isNew(slot)
+        && keys.isNew(own, slot)
         && own.log.maySeal(slot)
         && !keys.standsDown(own)
         && !keys.isListening(own)

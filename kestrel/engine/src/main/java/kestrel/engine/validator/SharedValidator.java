@@ -38,6 +38,9 @@ public final class SharedValidator extends LocalValidator {
   /** G13.1: the finalized chain may hold a claim that nobody has read for the signer's log. */
   private boolean isUnchecked = true;
 
+  /** G14: it has come since the node's start, and so stays unchecked until it is admitted. */
+  private boolean hasCome;
+
   /** The claim that last admitted the key on this node, since the node's start. */
   private Claim ownTerm = Claim.ZERO;
 
@@ -64,7 +67,7 @@ public final class SharedValidator extends LocalValidator {
     if (isNewRun) {
       reached = Position.ZERO;
     }
-    boolean isNews = isTrusted && !log.trusted() && !voting;
+    boolean isNews = isTrusted && !log.trusted() && !voting && !hasCome;
     isUnchecked |= isNews;
     log = log.withTrust(isTrusted);
     return isNews;
@@ -81,8 +84,15 @@ public final class SharedValidator extends LocalValidator {
     signersTerm = Term.NONE;
     startedMillis = timerMillis;
     isUnchecked = true;
+    hasCome = false;
     silence(timerMillis);
     claimant.startAnew();
+  }
+
+  /** G14: the signer has been given this key, and the node has not started anew. */
+  public void come(long timerMillis) {
+    start(timerMillis);
+    hasCome = true;
   }
 
   /** G13. */
@@ -121,7 +131,7 @@ public final class SharedValidator extends LocalValidator {
 
   /** The same for claims of the backlog, by which the key is neither replaced nor anchored. */
   public boolean noteBacklog(List<Claim> counted, long timerMillis) {
-    if (!isUnchecked) {
+    if (!isUnchecked || hasCome) {
       return false;
     }
     claimant.counted.settle(counted);
@@ -196,12 +206,14 @@ public final class SharedValidator extends LocalValidator {
 
   /** The number above which blocks have yet to be read for this key, if any are. */
   public long readUpTo() {
-    return isUnchecked && log.trusted() ? signersTerm.readUpTo(highestVoted) : Long.MAX_VALUE;
+    return isUnchecked && !hasCome && log.trusted()
+        ? signersTerm.readUpTo(highestVoted)
+        : Long.MAX_VALUE;
   }
 
   /** The backlog is read above this number. The node may lack the header that has it. */
   public void noteReadAbove(long number, boolean isLacking) {
-    isUnchecked &= number > readUpTo() && !(isLacking && number <= highestVoted);
+    isUnchecked &= hasCome || (number > readUpTo() && !(isLacking && number <= highestVoted));
   }
 
   @Override
@@ -253,6 +265,7 @@ public final class SharedValidator extends LocalValidator {
       ownTerm = claim;
       overtaker = null;
       isUnchecked = false;
+      hasCome = false;
     }
   }
 }

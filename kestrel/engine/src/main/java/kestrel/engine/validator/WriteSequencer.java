@@ -21,7 +21,8 @@ public final class WriteSequencer {
   private enum State {
     IDLE,
     PERSISTING,
-    SIGNING
+    SIGNING,
+    CHANGING_KEYS
   }
 
   private final VotePool votes;
@@ -32,6 +33,7 @@ public final class WriteSequencer {
   private List<SigningRequest> batch = List.of();
   private State state = State.IDLE;
   private boolean isFinalizing;
+  private boolean isKeyChangeWanted;
 
   public WriteSequencer(VotePool votes, SavedHeaders saved, Outbox outbox) {
     this.votes = votes;
@@ -98,6 +100,27 @@ public final class WriteSequencer {
 
   public void signed() {
     move(State.SIGNING, State.IDLE);
+  }
+
+  public void wantKeyChange() {
+    isKeyChangeWanted = true;
+  }
+
+  /** S11.1: the keys change between two writes, so F stands still meanwhile. */
+  public boolean beginKeyChange() {
+    if (!isKeyChangeWanted || !isIdle() || isFinalizing) {
+      return false;
+    }
+    isKeyChangeWanted = false;
+    state = State.CHANGING_KEYS;
+    outbox.ask(new Effect.ChangeKeys());
+    return true;
+  }
+
+  /** What was still to be signed with these keys is lost, as in a crash. */
+  void keysChanged(Set<Key> affected) {
+    queued.removeIf(order -> affected.contains(order.key()));
+    move(State.CHANGING_KEYS, State.IDLE);
   }
 
   public void signingFailed() {

@@ -481,7 +481,7 @@ final class Story {
   }
 
   boolean isFresh(Header header) {
-    return requireNonNull(parts.tree().find(header.hash())).isFresh;
+    return requireNonNull(parts.tree().find(header.hash())).isFresh();
   }
 
   Header headerOnly(Header header) {

@@ -73,7 +73,7 @@ class FreshnessTest {
   }
 
   private boolean makesFresh(Challenge value) {
-    return freshness.isEchoedBy(echoing(List.of(value)));
+    return freshness.generationOf(echoing(List.of(value))) > 0;
   }
 
   private static Header echoing(List<Challenge> values) {

@@ -153,6 +153,10 @@ public record Config(
       Path mirror,
       boolean autoResume,
       @Nullable SignerContact signer) {
+    public boolean hasPlaceForKeys() {
+      return keys != null || seedFile != null;
+    }
+
     static Validator from(TomlTable table, Path data) {
       Path chosen = table.optionalPath("mirror");
       Path mirror = chosen != null ? chosen : defaultMirror();
@@ -353,6 +357,11 @@ public record Config(
   /** R4: where a running node says at which {@code host:port} it serves its operator. */
   public Path operatorAddressFile() {
     return data.resolve("operator-address");
+  }
+
+  /** Where a running node or signer says how its keys are changed. It holds a secret. */
+  public Path keyPortFile() {
+    return data.resolve("key-port");
   }
 
   /** R5.4. A full node has it too. */

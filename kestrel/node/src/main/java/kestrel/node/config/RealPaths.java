@@ -6,10 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Where a path leads once symbolic links are followed, even if its end has yet to be made. */
-final class RealPaths {
+public final class RealPaths {
   private RealPaths() {}
 
-  static Path of(Path path) {
+  public static Path of(Path path) {
     try {
       return follow(path.toAbsolutePath());
     } catch (IOException e) {

@@ -103,12 +103,21 @@ public record DiskService(
     events.accept(new Event.SigningFailed());
   }
 
+  /** Work with the signer, which gives the event that answers it. */
+  public interface SignersWork {
+    Event run() throws SignerException;
+  }
+
   public void sign(Effect.Sign sign) {
+    withSigner(() -> new Event.Signed(signer.carryOut(sign.orders())));
+  }
+
+  public void withSigner(SignersWork work) {
     inTurn(
         NodeThread.SIGN,
         () -> {
           try {
-            events.accept(new Event.Signed(signer.carryOut(sign.orders())));
+            events.accept(work.run());
           } catch (SignerException e) {
             stopSigning(e.getMessage());
           }

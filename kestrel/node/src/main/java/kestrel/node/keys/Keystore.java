@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +24,7 @@ import kestrel.node.config.Config;
 import kestrel.node.config.Ownership;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.KeyFile;
+import kestrel.signer.KeyPassword;
 import kestrel.signer.Signer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,7 @@ public final class Keystore {
   private static final Pattern STRAY_SEED = Pattern.compile("^\\s*0x\\p{XDigit}{32}");
 
   private final Config.Validator config;
-  private char @Nullable [] password;
+  private @Nullable KeyPassword password;
 
   public Keystore(Config config) {
     this.config = config.validator();
@@ -45,10 +49,19 @@ public final class Keystore {
   }
 
   public List<byte[]> seeds() {
-    List<byte[]> seeds = new ArrayList<>(plainSeeds());
-    List<Key> encrypted = encryptedKeys();
+    return seedsOf(keys());
+  }
+
+  /** No other key is decrypted. */
+  public List<byte[]> seedsOf(Collection<Key> named) {
+    Map<Key, byte[]> plain = new TreeMap<>();
+    plainSeeds().forEach(seed -> plain.put(Signer.keyOf(seed), seed));
+    List<byte[]> seeds =
+        new ArrayList<>(named.stream().filter(plain::containsKey).map(plain::get).toList());
+    List<Key> encrypted = named.stream().filter(key -> !plain.containsKey(key)).toList();
+    requireAmong(encrypted, encryptedKeys());
     if (!encrypted.isEmpty()) {
-      char[] secret = password(false);
+      KeyPassword secret = password(false);
       seeds.addAll(encrypted.parallelStream().map(key -> decrypt(key, secret)).toList());
     }
     return seeds;
@@ -63,11 +76,52 @@ public final class Keystore {
               ? "the node has no key. Make one with kestrel keys generate"
               : "name one of the node's keys with --key. See kestrel keys list");
     }
-    Key key = chosen.getFirst();
-    return plainSeeds().stream()
-        .filter(seed -> Signer.keyOf(seed).equals(key))
-        .findAny()
-        .orElseGet(() -> decrypt(key, password(false)));
+    return seedsOf(chosen).getFirst();
+  }
+
+  /** For a process that is running, and can no longer ask at its terminal. */
+  public synchronized List<byte[]> seedsUnasked(Collection<Key> named) {
+    if (password == null
+        && config.passwordFile() == null
+        && encryptedKeys().stream().anyMatch(named::contains)) {
+      throw new OperatorError(
+          "it began with no encrypted key and no validator.password_file, so restart it");
+    }
+    return seedsOf(named);
+  }
+
+  /** The keys as they are stored, in a form that {@link #parse} takes. It needs no password. */
+  public String copyOf(Collection<Key> named) {
+    if (Set.copyOf(encryptedKeys()).containsAll(named)) {
+      return named.stream().map(this::textOf).collect(Collectors.joining());
+    }
+    requireAmong(named, keys());
+    if (encryptedKeys().stream().anyMatch(named::contains)) {
+      throw new OperatorError("one file cannot hold both seeds and PEM keys. Remove them apart");
+    }
+    return seedsOf(named).stream()
+        .map(seed -> Hex.encode(seed) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private static void requireAmong(Collection<Key> named, List<Key> held) {
+    Set<Key> all = Set.copyOf(held);
+    for (Key key : named) {
+      if (!all.contains(key)) {
+        throw new OperatorError("this node does not have the key " + key);
+      }
+    }
+  }
+
+  /** How many times a start must stretch the password. */
+  public int countSalts() {
+    return saltCounts().size();
+  }
+
+  private Map<String, Long> saltCounts() {
+    return encryptedKeys().stream()
+        .flatMap(key -> KeyFile.saltOf(textOf(key)).stream())
+        .collect(Collectors.groupingBy(Hex::encode, TreeMap::new, Collectors.counting()));
   }
 
   public boolean isEncrypted(Key key) {
@@ -86,7 +140,7 @@ public final class Keystore {
     }
     if (config.keys() != null) {
       List<Key> held = encryptedKeys();
-      char[] secret = password(held.isEmpty());
+      KeyPassword secret = password(held.isEmpty());
       held.stream().limit(1).forEach(key -> decrypt(key, secret));
     }
   }
@@ -106,9 +160,14 @@ public final class Keystore {
       });
       return;
     }
+    byte[] salt =
+        saltCounts().entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(commonest -> Hex.decode(commonest.getKey()))
+            .orElseGet(KeyFile::newSalt);
     for (byte[] seed : seeds) {
       Key key = Signer.keyOf(seed);
-      DurableFiles.writePrivate(fileOf(key), KeyFile.encrypt(seed, password(false)));
+      DurableFiles.writePrivate(fileOf(key), KeyFile.encrypt(seed, password(false), salt));
       decrypt(key, password(false));
     }
   }
@@ -129,6 +188,11 @@ public final class Keystore {
 
   /** Seeds, one a line, and encrypted keys under this node's password. */
   public List<byte[]> parse(String text, String source) {
+    return parse(text, source, () -> password(false));
+  }
+
+  /** The same under another password. */
+  public static List<byte[]> parse(String text, String source, Supplier<KeyPassword> password) {
     if (KeyFile.looksLikeOne(text) && text.lines().anyMatch(STRAY_SEED.asPredicate())) {
       throw new OperatorError(source + " holds both seeds and PEM keys. Import them apart");
     }
@@ -136,7 +200,7 @@ public final class Keystore {
         KeyFile.looksLikeOne(text)
             ? KeyFile.split(text).stream()
                 .map(key ->
-                    KeyFile.decrypt(key, password(false)).orElseThrow(() -> undecryptable(source)))
+                    KeyFile.decrypt(key, password.get()).orElseThrow(() -> undecryptable(source)))
                 .toList()
             : SecretInput.seeds(text, source);
     if (seeds.isEmpty()) {
@@ -186,9 +250,13 @@ public final class Keystore {
     return requireNonNull(config.keys()).resolve(key + ".pem");
   }
 
+  private String textOf(Key key) {
+    return SecretInput.read(fileOf(key), "key");
+  }
+
   /** The scheme has no checksum of its own; the public key in the file's name is one. */
-  private byte[] decrypt(Key key, char[] secret) {
-    return KeyFile.decrypt(SecretInput.read(fileOf(key), "key"), secret)
+  private byte[] decrypt(Key key, KeyPassword secret) {
+    return KeyFile.decrypt(textOf(key), secret)
         .filter(seed -> Signer.keyOf(seed).equals(key))
         .orElseThrow(() -> undecryptable(fileOf(key)));
   }
@@ -198,9 +266,11 @@ public final class Keystore {
         "cannot decrypt " + source + ": the password is wrong, or the file damaged");
   }
 
-  private char[] password(boolean isNew) {
+  private KeyPassword password(boolean isNew) {
     if (password == null) {
-      password = SecretInput.password(config.passwordFile(), isNew, "set validator.password_file");
+      password =
+          new KeyPassword(
+              SecretInput.password(config.passwordFile(), isNew, "set validator.password_file"));
     }
     return password;
   }

@@ -21,16 +21,25 @@ import org.slf4j.LoggerFactory;
 public final class ValidatorKeys {
   private static final Logger log = LoggerFactory.getLogger(ValidatorKeys.class);
 
+  private static final int FEW_SALTS = 8;
+
   private ValidatorKeys() {}
 
-  public static Signer openSigner(Config config) throws SignerException {
-
-    List<byte[]> seeds = new Keystore(config).seeds();
+  public static Signer openSigner(Config config, Keystore keystore) throws SignerException {
+    if (keystore.countSalts() > FEW_SALTS) {
+      log.info(
+          "These keys open slowly, since each has its own salt. To mend that, run once: cat {}/*.pem | kestrel keys import --file - --config FILE",
+          config.validator().keys());
+    }
+    List<byte[]> seeds = keystore.seeds();
     if (config.validator().keys() instanceof Path folder && Files.notExists(folder)) {
       log.warn("validator.keys names {}, which does not exist, so no key of it will sign", folder);
     }
     // A full node has nothing to mirror, and leaves nothing outside its data folder.
-    Disk mirror = seeds.isEmpty() ? new MemoryDisk() : new FileDisk(config.validator().mirror());
+    Disk mirror =
+        config.validator().hasPlaceForKeys()
+            ? new FileDisk(config.validator().mirror())
+            : new MemoryDisk();
     return Signer.open(
         genesisHash(config),
         seeds,

@@ -88,6 +88,7 @@ public final class EventLoop {
       case Event.Executed _, Event.Suspected _, Event.Finalized _ -> true;
       case Event.Built _, Event.BuildFailed _, Event.Served _ -> true;
       case Event.Persisted _, Event.Signed _, Event.SigningFailed _ -> true;
+      case Event.KeyChangeWanted _, Event.KeysChanged _ -> true;
       case Event.Checked checked -> checked.justification() != null;
       default -> false;
     };

@@ -17,7 +17,8 @@ import kestrel.protocol.block.ValidatorSet;
 
 /**
  * How near a network is to its first final block. Keys sign no heartbeat before slot 0, so a node
- * knows only of its own, and of those that its peers have proved (N3).
+ * knows only of its own, and of those that its peers have proved (N3). Neither includes a key whose
+ * log is untrusted, which could not vote.
  *
  * @param millisLeft until slot 0, or 0 once that has begun
  */
@@ -27,7 +28,7 @@ public record LaunchReport(
   static LaunchReport of(ConsensusStatus status, List<PeerSummary> peers, ChainParams params) {
     Set<Key> known =
         Stream.concat(
-                status.keys().stream().map(KeyState::key),
+                status.keys().stream().filter(KeyState::trusted).map(KeyState::key),
                 peers.stream().flatMap(peer -> peer.provedKeys().stream()))
             .collect(toSet());
     ValidatorSet set = status.finalized().set();

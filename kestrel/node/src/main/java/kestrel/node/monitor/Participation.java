@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
@@ -34,7 +35,7 @@ public final class Participation {
   }
 
   /** They have a log here and were never exported, but the node has not found them. */
-  private final List<Key> lostKeys;
+  private final Supplier<List<Key>> lostKeys;
 
   private final BitSet voters = new BitSet();
   private final Map<Key, Long> missedByKey = new ConcurrentHashMap<>();
@@ -49,7 +50,7 @@ public final class Participation {
   private volatile long finalizedMillis;
   private volatile Report report = new Report(0, 0, 0, 0, 0);
 
-  public Participation(List<Key> lostKeys) {
+  public Participation(Supplier<List<Key>> lostKeys) {
     this.lostKeys = lostKeys;
   }
 
@@ -129,7 +130,7 @@ public final class Participation {
 
   private Stream<Key> missingKeys(Consensus consensus) {
     ValidatorSet set = consensus.checkpoint().set();
-    return Stream.concat(consensus.keyStates().stream().map(KeyState::key), lostKeys.stream())
+    return Stream.concat(consensus.keyStates().stream().map(KeyState::key), lostKeys.get().stream())
         .filter(key -> set.contains(key) && !voters.get(set.indexOf(key)));
   }
 }

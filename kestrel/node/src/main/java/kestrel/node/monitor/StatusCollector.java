@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import kestrel.chain.Blockchain;
 import kestrel.crypto.Key;
 import kestrel.engine.Engine;
@@ -59,7 +60,7 @@ public record StatusCollector(
     DiskRoom diskRoom,
     StakeReport.Reader stakes,
     LostSeats lostSeats,
-    List<Key> silentKeys) {
+    Supplier<List<Key>> silentKeys) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
@@ -220,9 +221,10 @@ public record StatusCollector(
   }
 
   private void noteKeys(ConsensusStatus status, Set<Condition> holding) {
-    Config.Validator settings = config.validator();
-    boolean namesKeys = settings.keys() != null || settings.seedFile() != null;
-    note(holding, Condition.NO_KEYS, namesKeys && status.keys().isEmpty());
+    note(
+        holding,
+        Condition.NO_KEYS,
+        config.validator().hasPlaceForKeys() && status.keys().isEmpty());
     note(holding, Condition.LOST_SEAT, status.keys().stream().anyMatch(lostSeats::has));
     // A signer reports its own logs, of which its node hears only a moment after it connects.
     note(
@@ -289,7 +291,7 @@ public record StatusCollector(
     note(
         holding,
         Condition.NOT_VOTING,
-        lacksOwnVotes || silentKeys.stream().anyMatch(set::contains));
+        lacksOwnVotes || silentKeys.get().stream().anyMatch(set::contains));
     note(holding, Condition.ONE_CLIENT, pair() instanceof PairReport pair && pair.oneClient());
     boolean someAreMissing = votes.voted() > 0 && votes.voted() < set.size();
     note(

@@ -13,10 +13,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +29,8 @@ import kestrel.files.Disk;
 import kestrel.files.FileDisk;
 import kestrel.node.Launch;
 import kestrel.node.config.Config;
+import kestrel.node.keys.KeyPort;
+import kestrel.node.keys.Keystore;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.pair.signer.Delivery;
 import kestrel.pair.signer.PairSigner;
@@ -38,6 +42,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.wire.Address;
 import kestrel.signer.FollowedSetFile;
 import kestrel.signer.HeightFile;
+import kestrel.signer.KeyChange;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.store.GenesisFile;
@@ -64,12 +69,17 @@ public final class SignerProcess {
   private final List<Key> nodes;
   private final ChainParams params;
   private final Identity identity;
+  private final Keystore keystore;
   private final Signer signer;
   private final PairSigner rules;
   private final Launch launch;
 
   /** Each node's reader has one input here at most, so a node that floods waits for itself. */
   private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+
+  private record Asked(KeyChange change, CompletableFuture<KeyChange.Result> result) {}
+
+  private final Queue<Asked> keyChanges = new ConcurrentLinkedQueue<>();
 
   private final OpenHandshakes<Socket> handshakes = new OpenHandshakes<>(MAX_HANDSHAKES);
   private final Map<Integer, SignerChannel> channels = new HashMap<>();
@@ -89,7 +99,8 @@ public final class SignerProcess {
     Header genesis = GenesisFile.header(config.genesis());
     this.params = genesis.params();
     this.identity = config.identity();
-    this.signer = ValidatorKeys.openSigner(config);
+    this.keystore = new Keystore(config);
+    this.signer = ValidatorKeys.openSigner(config, keystore);
     signer.warnings().forEach(log::warn);
     signer.missingKeys().forEach(key -> log.warn("key {} has a log here, but was not found", key));
     List<Disk> disks =
@@ -124,7 +135,8 @@ public final class SignerProcess {
     Supplier<SignerStatus> shown = () -> launched.thenApply(_ -> status).join();
     try (signer;
         ServerSocket listener = listen(address);
-        var _ = new SignerPage(config, shown, this::isStuck)) {
+        var _ = new SignerPage(config, shown, this::isStuck);
+        var _ = new KeyPort(config, keystore, this::ask)) {
       try {
         launchIfDeclared();
       } finally {
@@ -172,6 +184,9 @@ public final class SignerProcess {
       inbox.drainTo(inputs);
     }
     rules.begin(System.nanoTime() / 1_000_000);
+    if (keyChanges.poll() instanceof Asked asked) {
+      make(asked);
+    }
     rules.choose(chosenNode());
     inputs.forEach(Runnable::run);
     for (Delivery delivery : rules.finish()) {
@@ -184,6 +199,26 @@ public final class SignerProcess {
     report(before, status);
     if (status.nodes().stream().anyMatch(node -> node.finalizedSlot() > 0)) {
       launch.end();
+    }
+  }
+
+  private CompletableFuture<KeyChange.Result> ask(KeyChange change) {
+    Asked asked = new Asked(change, new CompletableFuture<>());
+    keyChanges.add(asked);
+    return asked.result;
+  }
+
+  /** G14. */
+  private void make(Asked asked) throws SignerException {
+    try {
+      asked.result.complete(rules.change(asked.change));
+      // A new key's log may be untrusted, which is no sign of a twin.
+      status = rules.status();
+    } catch (SignerException e) {
+      asked.result.completeExceptionally(e);
+      if (signer.hasFailed()) {
+        throw e;
+      }
     }
   }
 

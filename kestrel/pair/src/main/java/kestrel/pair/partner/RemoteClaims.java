@@ -96,6 +96,16 @@ final class RemoteClaims {
     }
   }
 
+  /** G14: the signer's answers so far left out the claims of a key that has come. */
+  void noteKeysChanged(boolean hasAnyCome) {
+    draws.keySet().retainAll(keys.keySet());
+    if (hasAnyCome) {
+      answers.clear();
+      read.clear();
+      keys.values().forEach(SharedValidator::readAgain);
+    }
+  }
+
   void sendWhatIsDue() {
     backlog.sendWhatIsDue();
   }

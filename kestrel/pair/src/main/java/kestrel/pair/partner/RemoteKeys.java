@@ -1,5 +1,8 @@
 package kestrel.pair.partner;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.Signature;
@@ -197,19 +201,12 @@ public final class RemoteKeys implements KeyHolder {
       parts.progress().renewChallenge(run);
     }
     List<Key> held = told.keys().stream().map(Keys.Trust::key).toList();
-    keys.keySet().retainAll(Set.copyOf(held));
+    boolean hasAnyGone = keys.keySet().retainAll(Set.copyOf(held));
+    Set<Key> come = held.stream().filter(key -> !keys.containsKey(key)).collect(toSet());
+    come.forEach(this::take);
     boolean isAnyUnchecked = false;
     for (Keys.Trust each : told.keys()) {
-      isAnyUnchecked |=
-          keys.computeIfAbsent(
-                  each.key(),
-                  key ->
-                      new SharedValidator(
-                          key,
-                          parts.genesis().params(),
-                          strangers::contains,
-                          claims.sourceFor(key)))
-              .adopt(each.trusted(), isNewRun);
+      isAnyUnchecked |= requireNonNull(keys.get(each.key())).adopt(each.trusted(), isNewRun);
     }
     parts.keys().replace(keys.values());
     notedPosition = Position.ZERO;
@@ -218,10 +215,11 @@ public final class RemoteKeys implements KeyHolder {
       keys.values().forEach(SharedValidator::noteNewConnection);
       drafting.draftAgain();
       heard.clear();
-      parts.heartbeats().all().forEach(this::noteHeld);
-      parts.heartbeats().calls().forEach(this::noteHeld);
-      votes.save(Long.MAX_VALUE).votes().forEach(vote -> noteHeld(vote, false));
+    }
+    if (isNewConnection || hasAnyGone || !come.isEmpty()) {
+      showWhatIsHeldOf(isNewConnection ? keys.keySet() : come);
       askForProofs(held);
+      claims.noteKeysChanged(!come.isEmpty());
     }
     if (isNewConnection || isNewRun) {
       claims.start(run);
@@ -229,7 +227,28 @@ public final class RemoteKeys implements KeyHolder {
     } else if (isAnyUnchecked) {
       claims.readBacklogAgain();
     }
+    if (isNewConnection) {
+      session.send(ClaimMessage.Start.OFFER);
+    }
     wishAgain();
+  }
+
+  private void take(Key key) {
+    SharedValidator shared =
+        new SharedValidator(
+            key, parts.genesis().params(), strangers::contains, claims.sourceFor(key));
+    shared.come(parts.clock().timerMillis());
+    keys.put(key, shared);
+  }
+
+  /** G8.1. */
+  private void showWhatIsHeldOf(Set<Key> these) {
+    Stream.concat(parts.heartbeats().all().stream(), parts.heartbeats().calls().stream())
+        .filter(heartbeat -> these.contains(heartbeat.member()))
+        .forEach(this::noteHeld);
+    votes.save(Long.MAX_VALUE).votes().stream()
+        .filter(vote -> these.contains(vote.voter()))
+        .forEach(vote -> noteHeld(vote, false));
   }
 
   private void adopt(Pair pair) {

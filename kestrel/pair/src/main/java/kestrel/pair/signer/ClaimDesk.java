@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.signer.KeyChange;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,9 @@ final class ClaimDesk {
 
     final Map<Key, Draw> draws = new TreeMap<>();
     final Map<Key, Admission> admissions = new HashMap<>();
+
+    /** The keys that have come in this start, and have drawn no claim since (G14). */
+    final Set<Key> undrawn = new HashSet<>();
 
     /** The admissions that may yet become the log's term on this node's word. */
     final Map<Key, Claim> unsaved = new TreeMap<>();
@@ -103,6 +108,9 @@ final class ClaimDesk {
   /** The greatest of those claims that a node has finalized. */
   private final Map<Key, Claim> overtakers = new HashMap<>();
 
+  /** G14: those that came after this process began, and so may have had another holder. */
+  private final Set<Key> come = new HashSet<>();
+
   /** Terms has every key, and is too dear to work out on the way to each vote. */
   private boolean mayHaveChanged;
 
@@ -125,6 +133,41 @@ final class ClaimDesk {
 
   void noteLaunch() {
     isLaunch = true;
+  }
+
+  /** G14. */
+  void follow(KeyChange.Result change) {
+    change.gone().forEach(this::forget);
+    change.come().forEach(this::forget);
+    secrets.putAll(signer.claimSecrets(change.come()));
+    come.addAll(change.come());
+    sessions.values().forEach(session -> session.undrawn.addAll(change.come()));
+    if (!change.come().isEmpty()) {
+      drawn.noteKeyCome();
+    }
+    mayHaveChanged = true;
+  }
+
+  private void forget(Key key) {
+    for (Session session : sessions.values()) {
+      Stream.of(session.draws, session.admissions, session.unsaved).forEach(by -> by.remove(key));
+      session.undrawn.remove(key);
+    }
+    Stream.of(secrets, strangers, overtakers).forEach(by -> by.remove(key));
+    terms.forEach(by -> by.remove(key));
+    mayRegainTrust.remove(key);
+    come.remove(key);
+    inUse.noteTrusted(key);
+    drawn.forget(key);
+  }
+
+  /** G14: what a node says of a key before that was said of an earlier time that it was here. */
+  boolean mayHaveAdmitted(Seat seat, Key key) {
+    return !(sessions.get(seat) instanceof Session session && session.undrawn.contains(key));
+  }
+
+  boolean hasAdmitted(Seat seat, Key key) {
+    return sessions.get(seat) instanceof Session session && session.admissions.containsKey(key);
   }
 
   void start(Seat seat) {
@@ -151,7 +194,7 @@ final class ClaimDesk {
       case Read(long id, List<Challenge> values) ->
           session.replies.add(new Counted(id, read(values, seat, session.run)));
       case Admitted(Key key, Claim claim)
-          when claim.run() == session.run && isClaim(key, claim) -> {
+          when claim.run() == session.run && isClaim(key, claim) && mayHaveAdmitted(seat, key) -> {
         session.admissions.put(key, new Admission(claim, nowMillis, seat.finalizedSlot()));
         terms.get(seat.index).merge(key, claim, GREATER);
         session.unsaved.put(key, claim);
@@ -253,6 +296,7 @@ final class ClaimDesk {
       for (Draw draw : due) {
         session.replies.add(draw(draw, session.run));
         session.draws.remove(draw.key());
+        session.undrawn.remove(draw.key());
       }
     }
   }
@@ -369,7 +413,7 @@ final class ClaimDesk {
 
   /** No process came before a launch, and the node has met none since. */
   private boolean isFirstHolder(Session session, Key key) {
-    return isLaunch && session.readsAll && !strangers.containsKey(key);
+    return isLaunch && session.readsAll && !come.contains(key) && !strangers.containsKey(key);
   }
 
   /** The partner has read every block since its own wait began, and found no other holder. */

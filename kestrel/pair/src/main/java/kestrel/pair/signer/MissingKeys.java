@@ -38,6 +38,10 @@ final class MissingKeys {
     this.sets = List.of(newSet.get(), newSet.get());
   }
 
+  void found(List<Key> keys) {
+    keys.forEach(excusedUntilMillis::remove);
+  }
+
   void receive(Seat seat, SignerMessage message, long nowMillis) {
     if (excusedUntilMillis.isEmpty()) {
       return;

@@ -1,6 +1,7 @@
 package kestrel.pair.signer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +43,7 @@ import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.signer.FollowedSetFile;
+import kestrel.signer.KeyChange;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 
@@ -55,6 +57,8 @@ import kestrel.signer.SignerException;
 public final class PairSigner {
   /** No chain has so many sets, and the ids of two chains all but never come so close (F1). */
   private static final long MAX_SETS = 1L << 32;
+
+  private static final int STALL_UNITS = 3;
 
   private final Signer signer;
   private final RandomGenerator random;
@@ -70,7 +74,12 @@ public final class PairSigner {
   private final Set<Seat> newcomers = new HashSet<>();
   private final List<Delivery> replies = new ArrayList<>();
 
-  private Challenge run;
+  private final List<NodeRun> runs;
+  private final long stallMillis;
+
+  /** The keys that come anew, which the nodes are first told have gone (G14). */
+  private final Set<Key> comingAnew = new HashSet<>();
+
   private boolean haveKeysChanged;
   private long lackedVotes;
 
@@ -120,7 +129,9 @@ public final class PairSigner {
             params.unitMillis(),
             () -> !signer.logs().stream().allMatch(SigningLog::trusted),
             saveHeight);
-    this.run = Keys.drawRun(random);
+    Challenge run = Keys.drawRun(random);
+    this.runs = List.of(new NodeRun(run, random), new NodeRun(run, random));
+    this.stallMillis = STALL_UNITS * params.unitMillis();
   }
 
   private static Position lastVoted(Signer signer) {
@@ -138,6 +149,31 @@ public final class PairSigner {
 
   public void begin(long timerMillis) {
     scheduler.tick(timerMillis);
+  }
+
+  /**
+   * G14. It comes straight after {@link #begin}, so that nothing is half done for the old keys.
+   *
+   * @throws SignerException as {@link Signer#change} does
+   */
+  public KeyChange.Result change(KeyChange change) throws SignerException {
+    Set<Key> before = signer.logs().stream().map(SigningLog::key).collect(toSet());
+    KeyChange.Result result = signer.change(change);
+    if (result.come().isEmpty() && result.gone().stream().noneMatch(before::contains)) {
+      return result;
+    }
+    result.come().stream().filter(before::contains).forEach(comingAnew::add);
+    claims.follow(result);
+    rejoining.follow(result);
+    missing.found(result.come());
+    for (Seat seat : attendance.seats()) {
+      seat.allowFor(signer.logs().size());
+      newcomers.add(seat);
+      if (!runOf(seat).follow(result)) {
+        beginRun(seat, Keys.drawRun(random));
+      }
+    }
+    return result;
   }
 
   /** It replaces any earlier connection of that node. */
@@ -166,7 +202,10 @@ public final class PairSigner {
           rejoining.freshRoundOf(seat(node)).shown(votes, scheduler.setShownBy(seat(node)));
       case ShowBlock(Block block) ->
           rejoining.freshRoundOf(seat(node)).shown(block.header(), claims.drawn);
-      case Rejoined(Challenge itsRun, Key key) when itsRun.equals(run) && isUntrusted(key) ->
+      case Rejoined(Challenge itsRun, Key key)
+          when itsRun.equals(runs.get(node).value())
+              && isUntrusted(key)
+              && claims.mayHaveAdmitted(seat(node), key) ->
           rejoining.rejoined(seat(node), key);
       case Sign(long id, Key key, byte[] statement) -> {
         boolean isInShare =
@@ -175,11 +214,18 @@ public final class PairSigner {
         replies.add(new Delivery(node, new Signed(id, signature)));
       }
       case Heard(Beat beat) when isStrangers(beat) -> replies.add(new Delivery(node, message));
-      case ClaimMessage.Start(Challenge itsRun) when itsRun.equals(run) -> claims.start(seat(node));
+      case ClaimMessage.Start(Challenge itsRun) when itsRun.equals(runs.get(node).value()) ->
+          claims.start(seat(node));
+      case ClaimMessage.Start start when start.equals(ClaimMessage.Start.OFFER) ->
+          runs.get(node).noteOffer();
       case ClaimMessage.Overtaken word when claims.takeOvertaken(seat(node), word) ->
           distrust(new SigningRequest.Distrust(word.key(), null));
       case ClaimMessage other -> claims.receive(seat(node), other, scheduler.nowMillis());
       default -> {}
+    }
+    if (message instanceof ClaimMessage.Admitted(Key key, _)
+        && claims.hasAdmitted(seat(node), key)) {
+      runs.get(node).noteAdmitted(key);
     }
   }
 
@@ -206,6 +252,7 @@ public final class PairSigner {
         .filter(order -> order.seen() != null)
         .forEach(order -> claims.noteLackedVote(order.key()));
     distrusted.clear();
+    letNewKeysResume();
     raiseTermsOfLoneNodes();
     rejoin();
     savedFrontiers.forEach(each -> each.saveIfChanged(scheduler.nowMillis()));
@@ -213,8 +260,11 @@ public final class PairSigner {
 
     List<Delivery> deliveries = new ArrayList<>();
     for (Seat seat : attendance.seats()) {
+      if (!comingAnew.isEmpty()) {
+        deliveries.add(new Delivery(seat.index, keysFor(seat, comingAnew)));
+      }
       if (haveKeysChanged || newcomers.contains(seat)) {
-        deliveries.add(new Delivery(seat.index, keys()));
+        deliveries.add(new Delivery(seat.index, keysFor(seat, Set.of())));
       }
     }
     deliveries.addAll(claims.finish(scheduler.nowMillis()));
@@ -233,6 +283,7 @@ public final class PairSigner {
     deliveries.addAll(replies);
     replies.clear();
     newcomers.clear();
+    comingAnew.clear();
     haveKeysChanged = false;
     deliveries.removeIf(delivery -> !seat(delivery.node()).isConnected);
     return deliveries;
@@ -318,11 +369,30 @@ public final class PairSigner {
 
   private void distrust(SigningRequest.Distrust order) {
     distrusted.add(order);
-    run = Keys.drawRun(random);
+    Challenge run = Keys.drawRun(random);
     claims.drawn.clear();
-    attendance.seats().forEach(rejoining::forget);
-    attendance.seats().forEach(claims::forget);
+    attendance.seats().forEach(seat -> beginRun(seat, run));
+  }
+
+  private void beginRun(Seat seat, Challenge run) {
+    runOf(seat).begin(run);
+    rejoining.forget(seat);
+    claims.forget(seat);
     haveKeysChanged = true;
+  }
+
+  /** G14: no claim becomes final in a stall, and the stall may be for want of that very key. */
+  private void letNewKeysResume() {
+    for (Seat seat : attendance.seats()) {
+      if (scheduler.nowMillis() - seat.finalizedMillis >= stallMillis
+          && runOf(seat).awaitsAny(key -> !isUntrusted(key))) {
+        beginRun(seat, Keys.drawRun(random));
+      }
+    }
+  }
+
+  private NodeRun runOf(Seat seat) {
+    return runs.get(seat.index);
   }
 
   /** Only its set's id ties a vote to a chain, and the key may have voted on others. */
@@ -381,6 +451,7 @@ public final class PairSigner {
   }
 
   private void forgetConnection(int node) {
+    runs.get(node).noteConnectionEnded();
     rejoining.forget(seat(node));
     claims.forget(seat(node));
     replies.removeIf(delivery -> delivery.node() == node);
@@ -390,10 +461,13 @@ public final class PairSigner {
     return signer.logOf(key) instanceof SigningLog log && !log.trusted();
   }
 
-  private Keys keys() {
+  private Keys keysFor(Seat seat, Set<Key> leftOut) {
     List<Keys.Trust> keys =
-        signer.logs().stream().map(log -> new Keys.Trust(log.key(), log.trusted())).toList();
-    return new Keys(signer.genesisHash(), run, keys);
+        signer.logs().stream()
+            .filter(log -> !leftOut.contains(log.key()))
+            .map(log -> new Keys.Trust(log.key(), log.trusted()))
+            .toList();
+    return new Keys(signer.genesisHash(), runOf(seat).value(), keys);
   }
 
   private Stream<Seat> present() {

@@ -14,6 +14,7 @@ import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Position;
+import kestrel.signer.KeyChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,18 @@ final class Rejoining {
     followed.remove(seat);
     freshRoundOf(seat).forget();
     seat.followedMillis = 0;
+  }
+
+  /** G14: a round that was fresh for the old keys is not so for one that has come. */
+  void follow(KeyChange.Result change) {
+    for (Map<Key, Rejoins> told : rejoined) {
+      change.gone().forEach(told::remove);
+      change.come().forEach(told::remove);
+    }
+    if (!change.come().isEmpty()) {
+      followed.clear();
+      freshRounds.forEach(FreshRound::forget);
+    }
   }
 
   /** Whether the node's F has been rising for so long that its own claim should be final. */

@@ -79,7 +79,7 @@ final class Seat {
   final Allowance draws;
   final Allowance backers;
   final SignedBeats beats;
-  private final int keys;
+  private int keys;
 
   /** For each block that it has asked for, until when lacking it is no fault of its own. */
   final Map<Hash, Long> excusedUntilMillis = new BoundedMap<>(16);
@@ -190,6 +190,12 @@ final class Seat {
     this.backers = new Allowance(8, 1, tickMillis);
     this.beats = new SignedBeats(params, keys);
     this.keys = keys;
+  }
+
+  /** G9: the signer now has so many keys. */
+  void allowFor(int heldKeys) {
+    keys = heldKeys;
+    beats.allowFor(heldKeys);
   }
 
   /** G13.2: in messages. Each value costs two hashes for every key. */

@@ -11,15 +11,33 @@ import kestrel.protocol.wire.BoundedMap;
  * for 18 slots (G9).
  */
 final class SignedBeats {
-  private final Set<ByteBuffer> messages;
-  private final Allowance allowance;
+  private final ChainParams params;
+  private Set<ByteBuffer> messages = Set.of();
+  private Allowance allowance;
+  private int mostKeys = -1;
+
+  SignedBeats(ChainParams params, int keys) {
+    this.params = params;
+    this.allowance = allowanceFor(keys);
+    allowFor(keys);
+  }
+
+  /** It never shrinks, since the heartbeats of a key that has gone are held for a while. */
+  void allowFor(int keys) {
+    if (keys > mostKeys) {
+      mostKeys = keys;
+      Set<ByteBuffer> larger = BoundedMap.newSet(1024 + 32 * keys);
+      larger.addAll(messages);
+      messages = larger;
+      allowance = allowanceFor(keys);
+    }
+  }
 
   /**
    * Each key may have a claim to carry, and then no two of a slot's heartbeats are alike (S7.1).
    */
-  SignedBeats(ChainParams params, int keys) {
-    this.messages = BoundedMap.newSet(1024 + 32 * keys);
-    this.allowance = new Allowance(128 + 2 * keys, 8 + keys / 4, params.gossipMillis());
+  private Allowance allowanceFor(int keys) {
+    return new Allowance(128 + 2 * keys, 8 + keys / 4, params.gossipMillis());
   }
 
   /** Says whether it may be signed. */

@@ -1,8 +1,11 @@
 package kestrel.protocol.pair;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Challenge;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Heartbeat;
@@ -10,7 +13,11 @@ import kestrel.protocol.vote.Heartbeat;
 /** How a node makes and reads claims, whose secret only its signer has (G13). */
 public sealed interface ClaimMessage extends SignerMessage {
   /** The node begins anew, in this run of the signer. */
-  record Start(Challenge run) implements ClaimMessage {}
+  record Start(Challenge run) implements ClaimMessage {
+    /** G14: the node can be told of other keys without starting anew. */
+    public static final Start OFFER =
+        new Start(ScaleReader.decode("keys come and go".getBytes(US_ASCII), Challenge::read));
+  }
 
   /**
    * @param run the one that the node's claims bear until its next start
