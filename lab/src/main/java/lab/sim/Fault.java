@@ -28,6 +28,7 @@ enum Fault {
   LONG_SPELLS,
   OUTAGES,
   ELECTIONS,
+  KEY_CHANGES,
 
   // These give a role to at most f members.
   DEATHS,

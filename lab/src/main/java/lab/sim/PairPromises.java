@@ -118,6 +118,11 @@ final class PairPromises {
     refused.get(seat).clear();
   }
 
+  /** G14: these keys have been added to the running signer. */
+  void came(List<SigningLog> added) {
+    added.forEach(log -> logs.put(log.key(), log));
+  }
+
   void started(List<SigningLog> opened) {
     forgetBansOf(0);
     forgetBansOf(1);

@@ -191,6 +191,7 @@ final class Run {
   static boolean isBackAtWork(Machine machine) {
     ConsensusStatus status = consensusOf(machine).status();
     return status.caughtUp()
+        && !requireNonNull(machine.process).lacksKeys()
         && status.keys().stream().allMatch(key -> key.voting() || !key.member());
   }
 

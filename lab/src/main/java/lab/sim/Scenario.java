@@ -151,7 +151,10 @@ record Scenario(
    * @param without faults that it must not have
    */
   static Scenario draw(Dice dice, List<Fault> only, List<Fault> without) {
-    List<Fault> drawn = only.isEmpty() ? someFaults(dice) : only;
+    // Named alone, it comes on top of those that are drawn, since it is meeting them that matters.
+    boolean areDrawn = only.stream().allMatch(Fault.KEY_CHANGES::equals);
+    List<Fault> drawn =
+        areDrawn ? Stream.concat(someFaults(dice).stream(), only.stream()).toList() : only;
     return draw(dice, drawn.stream().filter(fault -> !without.contains(fault)).toList());
   }
 
@@ -175,7 +178,10 @@ record Scenario(
     }
     int percent = dice.oneOf(15, 30, 50, 50);
     return Arrays.stream(Fault.values())
-        .filter(fault -> fault != Fault.SENTRIES && dice.percent(fault.percent(percent)))
+        .filter(fault ->
+            fault != Fault.SENTRIES
+                && fault != Fault.KEY_CHANGES
+                && dice.percent(fault.percent(percent)))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package lab.sim;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -24,11 +25,13 @@ import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StartState;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.validator.KeyState;
+import kestrel.node.UnreadClaims;
 import kestrel.pair.partner.RemoteKeys;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.HighSlot;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.signing.SigningLog;
@@ -46,6 +49,7 @@ import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Words;
 import kestrel.signer.HighSlotFile;
+import kestrel.signer.KeyChange;
 import kestrel.signer.RoundsLog;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -95,10 +99,14 @@ final class SimulatedNode {
             ? MAX_CLOCK_ERROR_MILLIS * world.dice.between(-2, 2) / 2
             : 0;
     this.startedWrongByMillis = machine.wrongByMillis;
-    this.signer =
-        Signer.open(
-            world.genesis.hash(), machine.seeds, machine.log, machine.mirror, machine.autoResume);
     boolean isTraitor = machine.role == Scenario.Role.TRAITOR;
+    List<byte[]> seeds =
+        isTraitor ? machine.seeds : world.keyOperator.seedsAtStart(machine, machine.seeds);
+    this.signer =
+        Signer.open(world.genesis.hash(), seeds, machine.log, machine.mirror, machine.autoResume);
+    if (world.keyOperator.isAtWork()) {
+      unreadClaims(world, machine).readAtStart(signer);
+    }
     List<SigningLog> logs = isTraitor ? List.of() : signer.logs();
     ChainDisk chain = machine.chain;
     this.rounds = RoundsLog.open(machine.log, chain::store);
@@ -145,6 +153,8 @@ final class SimulatedNode {
       process.executor.admit(List.copyOf(machine.accepted), true);
       if (machine.signer != null) {
         machine.signer.dial(process);
+      } else if (world.keyOperator.isAtWork() && process.traitor == null) {
+        process.awaitOperator();
       }
     } catch (IOException | SignerException e) {
       throw new Violation("a node starts after any crash", machine + ": " + e.getMessage());
@@ -403,7 +413,7 @@ final class SimulatedNode {
       case Effect.Execute(Header header) -> executor.execute(header);
       case Effect.Build build -> executor.build(build);
       case Effect.Admit(List<Transaction> transactions) -> executor.admit(transactions, false);
-      case Effect.ChangeKeys _ -> throw new IllegalStateException("no simulated node is asked to");
+      case Effect.ChangeKeys _ -> after(workMillis(), this::changeKeys);
       case Effect.ForCopies _ -> throw new IllegalStateException("no simulated node keeps copies");
       case Effect.Persist persist -> {
         world.promises.persisting(machine, persist, engine.consensus());
@@ -558,6 +568,42 @@ final class SimulatedNode {
     } catch (SignerException e) {
       failToSign(e);
     }
+  }
+
+  /** Without changes of keys, the chain never grows while no process reads it for a log. */
+  private static UnreadClaims unreadClaims(World world, Machine machine) {
+    long finalized = machine.chain.checkpoint().header().number();
+    return new UnreadClaims(world.params, finalized, machine.chain::finalizedAt);
+  }
+
+  private void awaitOperator() {
+    after(world.keyOperator.pauseMillis(), new Event.KeyChangeWanted());
+  }
+
+  private void changeKeys() {
+    try {
+      KeyChange.Result result =
+          signer.change(
+              requireNonNullElse(
+                  world.keyOperator.next(machine, signer, machine.seeds), new KeyChange.Look()));
+      Map<Key, ClaimSecret> come = signer.claimSecrets(result.come());
+      unreadClaims(world, machine).readWhileRunning(signer, come);
+      List<SigningLog> logs =
+          signer.logs().stream().filter(log -> come.containsKey(log.key())).toList();
+      Challenge challenge = new Challenge(world.dice.hash().w0(), world.dice.hash().w0());
+      after(
+          workMillis(),
+          new Event.KeysChanged(result.gone(), logs, come, challenge, signer.peerProofs(identity)));
+      awaitOperator();
+    } catch (SignerException e) {
+      failToSign(e);
+    }
+  }
+
+  /** Whether an operator has yet to give it one of its keys. */
+  boolean lacksKeys() {
+    int due = machine.signer == null ? machine.seeds.size() : machine.signer.seeds.size();
+    return world.keyOperator.isAtWork() && engine.consensus().keyStates().size() < due;
   }
 
   private NetworkSettings settings() throws SignerException {

@@ -23,6 +23,7 @@ import kestrel.pair.signer.PairSigner;
 import kestrel.pair.signer.SignerStatus;
 import kestrel.protocol.pair.SignerMessage;
 import kestrel.signer.FollowedSetFile;
+import kestrel.signer.KeyChange;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
@@ -61,6 +62,7 @@ final class SimulatedSigner {
     final @Nullable Link[] links = new Link[2];
     final Queue<Runnable> inbox = new ArrayDeque<>();
     boolean isBusy;
+    long keyChangeMillis;
 
     Life(Signer signer, PairSigner rules) {
       this.signer = signer;
@@ -144,8 +146,8 @@ final class SimulatedSigner {
       return;
     }
     try {
-      Signer opened =
-          Signer.open(world.genesis.hash(), lacksKeys ? List.of() : seeds, log, mirror, autoResume);
+      List<byte[]> found = lacksKeys ? List.of() : world.keyOperator.seedsAtStart(this, seeds);
+      Signer opened = Signer.open(world.genesis.hash(), found, log, mirror, autoResume);
       boolean failsOver = shape == PairPlan.Shape.FAILOVER;
       SplittableRandom random = new SplittableRandom(world.dice.hash().w0());
       PairSigner rules =
@@ -372,12 +374,13 @@ final class SimulatedSigner {
       return;
     }
     running.rules.begin(world.agenda.now());
-    while (!running.inbox.isEmpty()) {
-      running.inbox.remove().run();
-    }
-    closeIfSilent(running);
     List<Delivery> deliveries;
     try {
+      changeKeysIfDue(running);
+      while (!running.inbox.isEmpty()) {
+        running.inbox.remove().run();
+      }
+      closeIfSilent(running);
       deliveries = running.rules.finish();
     } catch (SignerException e) {
       world.note(this, "failed signer writes");
@@ -395,6 +398,22 @@ final class SimulatedSigner {
         troubledMillis = Math.max(troubledMillis, world.agenda.now() + millis);
       }
       world.agenda.after(millis, () -> release(running, deliveries));
+    }
+  }
+
+  private void changeKeysIfDue(Life running) throws SignerException {
+    if (!world.keyOperator.isAtWork()
+        || lacksKeys
+        || world.agenda.now() < running.keyChangeMillis) {
+      return;
+    }
+    boolean isFirstStep = running.keyChangeMillis == 0;
+    running.keyChangeMillis = world.agenda.now() + world.keyOperator.pauseMillis();
+    if (!isFirstStep
+        && world.keyOperator.next(this, running.signer, seeds) instanceof KeyChange change) {
+      List<Key> come = running.rules.change(change).come();
+      promises.came(
+          running.signer.logs().stream().filter(its -> come.contains(its.key())).toList());
     }
   }
 

@@ -126,7 +126,8 @@ final class TermPromises {
 
   void said(SimulatedNode node, Object signer, SignerMessage message) {
     switch (message) {
-      case ClaimMessage.Start _ -> admissions.keySet().removeIf(each -> each.node.equals(node));
+      case ClaimMessage.Start start when !start.equals(ClaimMessage.Start.OFFER) ->
+          admissions.keySet().removeIf(each -> each.node.equals(node));
       case ClaimMessage.Admitted(Key key, Claim term) -> admitted(node, signer, key, term);
       case Wish.ToVote(Ballot ballot, List<Key> keys) ->
           keys.forEach(key -> voted(node, signer, key, ballot));

@@ -33,6 +33,7 @@ final class World {
   final TwinPromises twinPromises = new TwinPromises(this);
   final TermPromises termPromises = new TermPromises(this);
   final PassPromises passPromises = new PassPromises(this);
+  final KeyOperator keyOperator = new KeyOperator(this);
   final Rollbacks rollbacks = new Rollbacks(this);
   final Set<MemoryDisk> sharedMirrors = new HashSet<>();
   final List<Machine> machines = new ArrayList<>();
@@ -217,6 +218,10 @@ final class World {
     if (trace != null) {
       trace.accept("%7d %s %s %s".formatted(agenda.now(), subject, arrow, Brief.of(what)));
     }
+  }
+
+  boolean hasStarted(Object nodeOrSigner) {
+    return launched.contains(nodeOrSigner);
   }
 
   boolean claimLaunch(Machine machine) {

@@ -44,7 +44,7 @@ final class EngineRecovery {
 
   static Engine restore(Config config, NodeWorld world, RoundsLog rounds, boolean isLaunch)
       throws IOException, SignerException {
-    UnreadClaims.readAtStart(world.chain().store(), world.signer());
+    UnreadClaims.in(world.chain().store()).readAtStart(world.signer());
     StartState start =
         new StartState(
             world.chain().store().genesis(),

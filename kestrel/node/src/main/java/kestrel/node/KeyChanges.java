@@ -72,7 +72,7 @@ final class KeyChanges {
       KeyChange.Result result = signer.change(asked.change);
       Map<Key, ClaimSecret> secrets = signer.claimSecrets(result.come());
       if (asked.change instanceof KeyChange.Add) {
-        UnreadClaims.readWhileRunning(world.chain().store(), signer, secrets);
+        UnreadClaims.in(world.chain().store()).readWhileRunning(signer, secrets);
       }
       noteAbsentKeys();
       asked.result.complete(signer.withPresentLogs(result));

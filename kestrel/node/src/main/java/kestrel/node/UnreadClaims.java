@@ -2,6 +2,7 @@ package kestrel.node;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
@@ -21,31 +22,50 @@ import org.slf4j.LoggerFactory;
  * A chain can grow while no process reads it for a log: by a join, an import, or a run without the
  * key. A standby may have taken over in those blocks (S13.3).
  */
-final class UnreadClaims {
+public final class UnreadClaims {
   private static final Logger log = LoggerFactory.getLogger(UnreadClaims.class);
 
   /** The other keys wait while one is read for (S11.1), so a key that needs more is not trusted. */
   private static final int MOST_WHILE_RUNNING = 1024;
 
-  private UnreadClaims() {}
+  private final ChainParams params;
+  private final long finalizedNumber;
+  private final LongFunction<@Nullable Header> finalizedAt;
 
-  static void readAtStart(Store store, Signer signer) throws SignerException {
-    read(store, signer, signer.claimSecrets(), Long.MAX_VALUE);
+  /** The keys of a node mostly go through the same few blocks. */
+  private final Map<Long, Header> headers = new BoundedMap<>(MOST_WHILE_RUNNING);
+
+  public UnreadClaims(
+      ChainParams params, long finalizedNumber, LongFunction<@Nullable Header> finalizedAt) {
+    this.params = params;
+    this.finalizedNumber = finalizedNumber;
+    this.finalizedAt = finalizedAt;
   }
 
-  static void readWhileRunning(Store store, Signer signer, Map<Key, ClaimSecret> come)
-      throws SignerException {
-    read(store, signer, come, MOST_WHILE_RUNNING);
+  static UnreadClaims in(Store store) {
+    return new UnreadClaims(
+        store.genesis().params(),
+        store.finalized().number(),
+        number ->
+            store.blocks().finalizedHash(number) instanceof Hash hash
+                ? store.blocks().header(hash)
+                : null);
   }
 
-  private static void read(Store store, Signer signer, Map<Key, ClaimSecret> secrets, long most)
+  public void readAtStart(Signer signer) throws SignerException {
+    read(signer, signer.claimSecrets(), Long.MAX_VALUE);
+  }
+
+  public void readWhileRunning(Signer signer, Map<Key, ClaimSecret> come) throws SignerException {
+    read(signer, come, MOST_WHILE_RUNNING);
+  }
+
+  private void read(Signer signer, Map<Key, ClaimSecret> secrets, long most)
       throws SignerException {
-    // The keys of a node mostly go through the same few blocks.
-    Map<Long, Header> headers = new BoundedMap<>(MOST_WHILE_RUNNING);
     for (SigningLog each : signer.logs()) {
       if (each.trusted()
           && secrets.get(each.key()) instanceof ClaimSecret secret
-          && doubtOf(each, secret, store, headers, most) instanceof String doubt) {
+          && doubtOf(each, secret, most) instanceof String doubt) {
         signer.carryOut(List.of(new SigningRequest.Distrust(each.key(), null)));
         log.warn(
             "The log of {} is no longer trusted, since {}. The key signs again once its new claim is final",
@@ -55,16 +75,14 @@ final class UnreadClaims {
     }
   }
 
-  private static @Nullable String doubtOf(
-      SigningLog own, ClaimSecret secret, Store store, Map<Long, Header> headers, long most) {
-    ChainParams params = store.genesis().params();
+  private @Nullable String doubtOf(SigningLog own, ClaimSecret secret, long most) {
     long voted = own.votes().stream().mapToLong(vote -> vote.target().number()).max().orElse(0);
     long below = own.term().readUpTo(voted);
-    if (store.finalized().number() - below > most) {
-      return "over %d blocks have come after its last vote or claim".formatted(most);
+    if (finalizedNumber - below > most) {
+      return "it has neither voted nor claimed in about the last %d blocks".formatted(most);
     }
-    for (long number = store.finalized().number(); number > below; number--) {
-      Header header = headers.computeIfAbsent(number, each -> finalizedAt(store, each));
+    for (long number = finalizedNumber; number > below; number--) {
+      Header header = headers.computeIfAbsent(number, finalizedAt::apply);
       if (header == null) {
         return number > voted ? "this node lacks blocks that came after its last vote" : null;
       }
@@ -73,11 +91,5 @@ final class UnreadClaims {
       }
     }
     return null;
-  }
-
-  private static @Nullable Header finalizedAt(Store store, long number) {
-    return store.blocks().finalizedHash(number) instanceof Hash hash
-        ? store.blocks().header(hash)
-        : null;
   }
 }
