@@ -19,6 +19,9 @@ final class NodeRun {
   /** The keys that have come in this run, until the node has had them admitted. */
   private final Set<Key> unadmitted = new TreeSet<>();
 
+  /** Those that the node had already, and must first be told have gone. A start needs no such word. */
+  private final Set<Key> comingAnew = new TreeSet<>();
+
   private Challenge value;
   private boolean hasOffered;
   private boolean hasKeyCome;
@@ -36,6 +39,7 @@ final class NodeRun {
     value = next;
     hasKeyCome = false;
     unadmitted.clear();
+    comingAnew.clear();
   }
 
   void noteOffer() {
@@ -51,11 +55,18 @@ final class NodeRun {
   }
 
   /** Says whether the node can go on in this run. */
-  boolean follow(KeyChange.Result change) {
+  boolean follow(KeyChange.Result change, Set<Key> before) {
+    change.come().stream().filter(before::contains).forEach(comingAnew::add);
     change.gone().forEach(unadmitted::remove);
     unadmitted.addAll(change.come());
     hasKeyCome |= !change.come().isEmpty();
     return hasOffered;
+  }
+
+  Set<Key> takeComingAnew() {
+    Set<Key> taken = Set.copyOf(comingAnew);
+    comingAnew.clear();
+    return taken;
   }
 
   void noteAdmitted(Key key) {

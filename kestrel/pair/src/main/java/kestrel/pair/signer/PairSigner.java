@@ -77,9 +77,6 @@ public final class PairSigner {
   private final List<NodeRun> runs;
   private final long stallMillis;
 
-  /** The keys that come anew, which the nodes are first told have gone (G14). */
-  private final Set<Key> comingAnew = new HashSet<>();
-
   private boolean haveKeysChanged;
   private long lackedVotes;
 
@@ -162,14 +159,13 @@ public final class PairSigner {
     if (result.come().isEmpty() && result.gone().stream().noneMatch(before::contains)) {
       return result;
     }
-    result.come().stream().filter(before::contains).forEach(comingAnew::add);
     claims.follow(result);
     rejoining.follow(result);
     missing.found(result.come());
     for (Seat seat : attendance.seats()) {
       seat.allowFor(signer.logs().size());
       newcomers.add(seat);
-      if (!runOf(seat).follow(result)) {
+      if (!runOf(seat).follow(result, before)) {
         beginRun(seat, Keys.drawRun(random));
       }
     }
@@ -260,6 +256,7 @@ public final class PairSigner {
 
     List<Delivery> deliveries = new ArrayList<>();
     for (Seat seat : attendance.seats()) {
+      Set<Key> comingAnew = runOf(seat).takeComingAnew();
       if (!comingAnew.isEmpty()) {
         deliveries.add(new Delivery(seat.index, keysFor(seat, comingAnew)));
       }
@@ -283,7 +280,6 @@ public final class PairSigner {
     deliveries.addAll(replies);
     replies.clear();
     newcomers.clear();
-    comingAnew.clear();
     haveKeysChanged = false;
     deliveries.removeIf(delivery -> !seat(delivery.node()).isConnected);
     return deliveries;
