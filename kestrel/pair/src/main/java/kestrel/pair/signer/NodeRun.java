@@ -19,7 +19,9 @@ final class NodeRun {
   /** The keys that have come in this run, until the node has had them admitted. */
   private final Set<Key> unadmitted = new TreeSet<>();
 
-  /** Those that the node had already, and must first be told have gone. A start needs no such word. */
+  /**
+   * Those that the node had already, and must first be told have gone. A start needs no such word.
+   */
   private final Set<Key> comingAnew = new TreeSet<>();
 
   private Challenge value;
