@@ -37,7 +37,8 @@ class KeysCommandTest {
     Founders.sound(ChainParams.preset(0, 6000)).write(folder.resolve("genesis.bin"));
     for (String node : List.of("old", "new")) {
       String settings =
-          "genesis = 'genesis.bin'\ndata = '%1$s'\nvalidator = { seed_file = '%1$s.txt', mirror = '%1$s-mirror' }".formatted(node);
+          "genesis = 'genesis.bin'\ndata = '%1$s'\nvalidator = { seed_file = '%1$s.txt', mirror = '%1$s-mirror' }"
+              .formatted(node);
       Files.writeString(folder.resolve(node + ".toml"), settings);
     }
     assertThat(keys("old", "generate") + keys("old", "generate")).isZero();
