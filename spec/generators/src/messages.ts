@@ -121,8 +121,13 @@ const TYPICAL: Record<string, Buffer> = {
   Roll: rollOf(rising(2)),
   Words: wordsOf(2),
   Ping: join(39, filled(8, 255), 0),
+  Tree: join(40, 1, 1, 0, 2, 1, 0, vec([[bytes("10.0.0.1:30333"), 1, 2]])),
 };
 
+const treeWith = (field: number, value: number) =>
+  join(40, ...range(6).map((each) => (each === field ? value : 0)), 0);
+const rootsOf = (count: number, address = 1, near = 0, room = 0) =>
+  join(40, filled(6), many(count, [bytes(filled(address, 97)), near, room]));
 const claimsOf = (count: number, hops: number) => join(32, many(count, join(challenge, hops)));
 
 /** The last that decodes, and the first that does not. */
@@ -180,6 +185,16 @@ const LIMITS: Record<string, [Buffer, Buffer]> = {
   "a word's slot": [wordsOf(1, 2 ** 48 - 1), wordsOf(1, 2 ** 48)],
   "a word's able": [wordsOf(1, 7, 0), wordsOf(1, 7, 2)],
   "Ping's answer": [join(39, filled(8), 1), join(39, filled(8), 2)],
+  "Tree's role": [treeWith(0, 2), treeWith(0, 3)],
+  "Tree's fed": [treeWith(1, 1), treeWith(1, 2)],
+  "Tree's quiet": [treeWith(2, 1), treeWith(2, 2)],
+  "Tree's room": [treeWith(3, 2), treeWith(3, 3)],
+  "Tree's takes": [treeWith(4, 2), treeWith(4, 3)],
+  "Tree's gives": [treeWith(5, 2), treeWith(5, 3)],
+  "Tree's count": [rootsOf(32), rootsOf(33)],
+  "a root's address": [rootsOf(1, 128), rootsOf(1, 129)],
+  "a root's near": [rootsOf(1, 1, 1), rootsOf(1, 1, 2)],
+  "a root's room": [rootsOf(1, 1, 0, 2), rootsOf(1, 1, 0, 3)],
   "Route's asks": [join(36, 0, 1), join(36, 0, 2)],
   "Claims' hops": [claimsOf(1, 4), claimsOf(1, 5)],
   "Claims' least count": [claimsOf(1, 0), claimsOf(0, 0)],
