@@ -44,6 +44,7 @@ import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Words;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
@@ -182,13 +183,14 @@ final class SimulatedNode {
       return Set.of();
     }
     return (world.genesis.hash().w0() & 3) != 0 || machine.index % 3 != 0
-        ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS)
+        ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS, Feature.TREES)
         : Set.of(Feature.ROLLS);
   }
 
   private boolean knows(Message message) {
     return switch (message) {
       case Words _ -> features().contains(Feature.WORDS);
+      case Tree _ -> features().contains(Feature.TREES);
       case Roll _ -> features().contains(Feature.ROLLS);
       default -> true;
     };

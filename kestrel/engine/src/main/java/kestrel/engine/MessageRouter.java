@@ -23,6 +23,7 @@ import kestrel.engine.gossip.HeartbeatGossip;
 import kestrel.engine.gossip.IdleKeys;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.gossip.RollGossip;
+import kestrel.engine.gossip.Supply;
 import kestrel.engine.gossip.TransactionFetch;
 import kestrel.engine.gossip.TransactionGossip;
 import kestrel.engine.gossip.VoteFetch;
@@ -40,6 +41,7 @@ import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.StatusBeacon;
 import kestrel.engine.sync.RequestServer;
 import kestrel.engine.sync.Sync;
+import kestrel.engine.trees.Trees;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.RankedTransaction;
@@ -69,6 +71,7 @@ import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
@@ -100,6 +103,7 @@ public final class MessageRouter {
   private final AdmissionQueue admission;
   final CopyProtocol copies;
   private final WantsBeacon wants;
+  private final Trees trees;
   private final Sync sync;
   private final RequestServer server;
 
@@ -109,10 +113,11 @@ public final class MessageRouter {
     this.beacon = new StatusBeacon(context);
     this.pings = new Pings(context);
     this.routes = new Routes(context);
+    Supply supply = new Supply();
     this.voteSources = new VoteSources(context);
     this.gathered = new GatheredRound(context);
     this.votes = new VoteGossip(context, gathered);
-    this.voteFetch = new VoteFetch(context, voteSources, gathered);
+    this.voteFetch = new VoteFetch(context, voteSources, gathered, supply);
     this.heartbeats = new HeartbeatGossip(context);
     this.rolls = new RollGossip(context);
     this.words = new WordGossip(context);
@@ -121,11 +126,13 @@ public final class MessageRouter {
     this.idleKeys = new IdleKeys(context);
     this.transactionGossip = new TransactionGossip(context, recent, routes);
     this.admission = new AdmissionQueue(context, recent);
-    this.transactionFetch = new TransactionFetch(context, recent, admission);
+    this.transactionFetch =
+        new TransactionFetch(context, recent, admission, transactionGossip, supply);
     this.sync = new Sync(context, recent);
     this.wants = new WantsBeacon(context, voteSources, sync.entrySources, transactionFetch);
     this.server = new RequestServer(context);
     this.roster = new PeerConnections(context, this::welcome, this::forget);
+    this.trees = new Trees(context, roster, votes, supply);
     this.copies = new CopyProtocol(context, roster, beacon);
   }
 
@@ -151,6 +158,10 @@ public final class MessageRouter {
     beacon.advance();
     pings.advance();
     context.load.advance();
+    if (trees.advance()) {
+      wants.tellNow();
+      votes.sendSoon();
+    }
     admission.advance(transactionGossip.nextOfferMillis());
     votes.advance();
     voteFetch.advance();
@@ -222,7 +233,9 @@ public final class MessageRouter {
         switch (result.check()) {
           case SignatureCheck.OfProofs check -> checkedProofs(check, result.good());
           case SignatureCheck.OfVotes check -> {
-            consensus.votes(voteFetch.checked(check, result.good()));
+            List<Vote> good = voteFetch.checked(check, result.good());
+            consensus.votes(good);
+            votes.checked(good);
             yield result.good() == check.votes().size();
           }
           case SignatureCheck.OfHeartbeats check -> {
@@ -324,6 +337,7 @@ public final class MessageRouter {
 
   private void receive(Peer peer, Message message, int bytes) {
     peer.silentBeats = 0;
+    peer.heardMillis = context.now();
     context.charge(peer, Prices.ofReading(message, bytes));
     if ((peer.hello == null) != (message instanceof Hello)
         || (peer.hello != null && !peer.hasStatus() && !(message instanceof Status))) {
@@ -341,11 +355,13 @@ public final class MessageRouter {
       case Wants theirs -> receive(peer, theirs);
       case Ping ping -> pings.receive(peer, ping);
       case Route route -> receive(peer, route);
+      case Tree tree -> receive(peer, tree);
       case WantEntries want -> sync.announcer.receive(peer, want);
       case Votes batch -> {
         if (voteFetch.receive(peer, batch)) {
           votes.noteHas(peer, batch);
           idleKeys.noteShown(peer, batch);
+          trees.heard(peer, batch);
         }
       }
       case WantVotes want -> votes.receive(peer, want);
@@ -374,6 +390,13 @@ public final class MessageRouter {
       heartbeats.sendSoon();
     }
     transactionGossip.wantsChanged(peer, before);
+  }
+
+  private void receive(Peer peer, Tree tree) {
+    if (peer.tree.theirs.isQuiet() && !tree.isQuiet()) {
+      votes.sendSoon();
+    }
+    trees.receive(peer, tree);
   }
 
   private void receive(Peer peer, Route route) {
@@ -451,6 +474,7 @@ public final class MessageRouter {
     votes.sendSoon();
     heartbeats.sendSoon();
     pings.ping(peer);
+    trees.welcome(peer);
     folding.welcome(peer);
     transactionGossip.welcome(peer);
     copies.welcome();
@@ -459,6 +483,7 @@ public final class MessageRouter {
 
   private void forget(Peer peer) {
     routes.forget(peer);
+    trees.forget(peer);
     votes.forget(peer);
     heartbeats.forget(peer);
     words.forget(peer);

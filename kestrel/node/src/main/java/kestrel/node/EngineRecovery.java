@@ -1,6 +1,8 @@
 package kestrel.node;
 
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import kestrel.engine.Engine;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.StartState;
@@ -11,6 +13,7 @@ import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.OperatorCheckpoint;
+import kestrel.protocol.wire.Feature;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.RoundsLog;
 import kestrel.signer.SignerException;
@@ -77,9 +80,13 @@ final class EngineRecovery {
 
   private static NetworkSettings settings(Config config, NodeWorld world) throws SignerException {
     Config.Network network = config.network();
+    Set<Feature> features = EnumSet.copyOf(Feature.OURS);
+    if (!network.trees()) {
+      features.remove(Feature.TREES);
+    }
     return new NetworkSettings(
         world.identity(),
-        Version.CLIENT,
+        Version.clientWith(features),
         network.advertise(),
         world.signer().peerProofs(world.identity()),
         network.bootNodes(),

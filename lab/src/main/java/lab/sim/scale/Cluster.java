@@ -14,6 +14,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
+import kestrel.protocol.wire.Tree;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import lab.Dice;
@@ -53,6 +54,11 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     boolean isSlow =
         (index + 1) * conditions.slowPercent / 100 > index * conditions.slowPercent / 100;
     return conditions.slowness * (isSlow ? 3 : 1);
+  }
+
+  /** What a node that is to stay a leaf is told of its ticks, on top of the truth (N17). */
+  long latenessOf(int index) {
+    return index * 37 % 100 < conditions.leafPercent ? params.gossipMillis() / 50 : 0;
   }
 
   static Address addressOf(int index) {
@@ -103,7 +109,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     online.removeAll(doomed());
     long count =
         conditions.rate * params.slotMillis() * (conditions.warmupSlots + conditions.slots) / 1000;
-    for (int serial = 0; serial < count; serial++) {
+    int first = (int) (conditions.rate * params.slotMillis() * conditions.idleSlots / 1000);
+    for (int serial = first; serial < count; serial++) {
       long micros = submitMicros(serial);
       ByteBuffer content = ByteBuffer.allocate(Costs.TRANSACTION_BYTES);
       Transaction transaction =
@@ -130,9 +137,11 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       if ((endMicros - GENESIS_MILLIS * 1000) % (params.slotMillis() * 1000) == 0) {
         nodes.stream()
             .filter(node -> node.meter.isOn && !node.isOffline())
-            .forEach(node ->
-                node.meter.sample(
-                    "slots of lag", node.lagSlots(params.slotAt(endMicros / 1000) - 1)));
+            .forEach(node -> {
+              node.meter.sample("slots of lag", node.lagSlots(params.slotAt(endMicros / 1000) - 1));
+              node.meter.count("fed", node.place().isFed() ? 1 : 0);
+              node.meter.count("parents", node.place().parents());
+            });
       }
       if (endMicros % 6_000_000 == 0) {
         System.err.printf("%d s simulated%n", endMicros / 1_000_000);
@@ -144,6 +153,15 @@ public final class Cluster implements Supplier<Map<String, Object>> {
     Map<String, Object> report = new LinkedHashMap<>();
     report.put("validators", summary(nodes.subList(0, conditions.validators - conditions.offline)));
     report.put("full nodes", summary(nodes.subList(conditions.validators, nodes.size())));
+    for (Tree.Role role : Tree.Role.values()) {
+      List<TimedNode> group =
+          nodes.subList(0, conditions.validators - conditions.offline).stream()
+              .filter(node -> node.place().role() == role)
+              .toList();
+      if (!group.isEmpty() && group.size() < conditions.validators - conditions.offline) {
+        report.put("validators that end as " + role, summary(group));
+      }
+    }
     report.put(
         "transactions not finalized",
         nodes.stream().mapToInt(TimedNode::unfinalizedSubmissions).sum());
@@ -156,6 +174,8 @@ public final class Cluster implements Supplier<Map<String, Object>> {
       all.addAll(node.meter);
       all.sample("peers", node.peerCount());
     }
-    return all.summary((long) group.size() * conditions.slots);
+    Map<String, Object> summary = all.summary((long) group.size() * conditions.slots);
+    summary.put("nodes", group.size());
+    return summary;
   }
 }

@@ -44,6 +44,23 @@ final class Conditions {
   @Option(names = "--warmup-slots", description = "How many slots pass before any is measured.")
   int warmupSlots = 2;
 
+  @Option(names = "--idle-slots", description = "How many of those pass before the load begins.")
+  int idleSlots = 0;
+
+  @Option(
+      names = "--leaf-percent",
+      description = "So many of the nodes never have time to be hubs or roots.")
+  int leafPercent = 0;
+
+  @Option(
+      names = "--roots",
+      description =
+          "What every root does wrong, from the first measured slot: ${COMPLETION-CANDIDATES}.")
+  @Nullable Treachery roots;
+
+  @Option(names = "--hubs", description = "The same for every hub.")
+  @Nullable Treachery hubs;
+
   @Option(names = "--slots", description = "How many slots are measured.")
   int slots = 5;
 
@@ -61,7 +78,7 @@ final class Conditions {
   @Option(names = "--cores", description = "Each node's, which may be a fraction.")
   double cores = 4;
 
-  @Option(names = "--without", description = "A feature that no node has: WORDS or PINGS.")
+  @Option(names = "--without", description = "A feature that no node has: WORDS, PINGS or TREES.")
   @Nullable Feature without;
 
   static Conditions parse(String options) {
@@ -73,7 +90,7 @@ final class Conditions {
   }
 
   Set<Feature> features() {
-    Set<Feature> features = EnumSet.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS);
+    Set<Feature> features = EnumSet.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS, Feature.TREES);
     features.remove(without);
     return features;
   }
@@ -82,6 +99,8 @@ final class Conditions {
     return validators >= 3
         && validators <= ValidatorSet.MAX_MEMBERS
         && offline < validators
+        && idleSlots >= 0
+        && idleSlots < warmupSlots
         && cores > 0
         && (fullNodes > 0 || !viaFullNodes)
         && (slotMillis == null || slotMillis >= 60)

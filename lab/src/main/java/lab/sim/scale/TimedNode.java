@@ -17,8 +17,11 @@ import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.ParentLoss;
+import kestrel.engine.api.Reasons;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StartState;
+import kestrel.engine.api.TreePlace;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -43,9 +46,10 @@ import kestrel.signer.SignerException;
 import lab.Dice;
 import lab.sim.ChainDisk;
 import lab.sim.scale.Processor.Worker;
+import org.jspecify.annotations.Nullable;
 
 /** One node: the real engine and signer, with each effect taking the time that it would. */
-final class TimedNode {
+final class TimedNode implements Reasons {
   final int index;
   final Address address;
   final Key identity;
@@ -65,6 +69,7 @@ final class TimedNode {
   private final Set<Hash> built = new HashSet<>();
   private long tickMillis = Long.MAX_VALUE;
   private boolean isOffline;
+  private TreePlace place = TreePlace.NOWHERE;
 
   TimedNode(Cluster cluster, int index, List<byte[]> seeds, Dice dice) throws SignerException {
     this.cluster = cluster;
@@ -103,6 +108,37 @@ final class TimedNode {
                 true),
             settings,
             new SplittableRandom(dice.hash().w0()));
+    engine.consensus().explainTo(this);
+  }
+
+  @Override
+  public void placed(TreePlace latest) {
+    place = latest;
+  }
+
+  @Override
+  public void lostParent(ParentLoss why, String address) {
+    meter.count("parents lost: " + why, 1);
+  }
+
+  TreePlace place() {
+    return place;
+  }
+
+  private void send(PeerId peer, Message message) {
+    if (!(treachery() instanceof Treachery treachery)) {
+      uplink.send(peer, message);
+    } else if (treachery.spoil(message, cluster.conditions.validators) instanceof Message spoilt) {
+      timeline.at(timeline.now() + treachery.delayMicros(spoilt), () -> uplink.send(peer, spoilt));
+    }
+  }
+
+  private @Nullable Treachery treachery() {
+    return switch (place.role()) {
+      case LEAF -> null;
+      case HUB -> meter.isOn ? cluster.conditions.hubs : null;
+      case ROOT -> meter.isOn ? cluster.conditions.roots : null;
+    };
   }
 
   int peerCount() {
@@ -183,7 +219,8 @@ final class TimedNode {
       processor.run(
           Worker.CONSENSUS,
           Costs.EVENT,
-          () -> drive(new Event.Tick(timeline.now() / 1000 - dueMillis)));
+          () ->
+              drive(new Event.Tick(timeline.now() / 1000 - dueMillis + cluster.latenessOf(index))));
     }
   }
 
@@ -191,7 +228,7 @@ final class TimedNode {
     switch (effect) {
       case Effect.Vet _ -> {}
       case Effect.Pause _ -> meter.count("paused", 1);
-      case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
+      case Effect.Send(PeerId peer, Message message) -> send(peer, message);
       case Effect.Dial(Address to, _, _) -> uplink.dial(cluster.nodeAt(to));
       case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
         meter.count((misbehaved ? "punished: " : "disconnected: ") + reason, 1);

@@ -66,6 +66,8 @@ final class Uplink {
     if (link == null) {
       return;
     }
+    node.meter.count("messages out", 1);
+    node.meter.count("bytes out", bytes);
     long micros = bytes * 8L / megabits;
     long now = timeline.now();
     bulkFreeMicros = Math.max(bulkFreeMicros, now) + micros;

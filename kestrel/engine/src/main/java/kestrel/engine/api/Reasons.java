@@ -14,4 +14,8 @@ public interface Reasons {
 
   /** {@code what} is turned into text only if it is logged, so passing it costs nothing. */
   default void dropped(Drop reason, Object what) {}
+
+  default void placed(TreePlace place) {}
+
+  default void lostParent(ParentLoss why, String address) {}
 }

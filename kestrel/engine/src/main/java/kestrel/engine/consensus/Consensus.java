@@ -906,6 +906,15 @@ public final class Consensus implements SyncView, SyncInputs {
     return Stream.concat(live, placement.deadHeaders().stream()).toList();
   }
 
+  /** N17.1: whether none of the node's keys is silent or listening. */
+  public boolean areKeysAtWork() {
+    return keys.areAtWork();
+  }
+
+  public Reasons reasons() {
+    return outbox.reasons();
+  }
+
   public List<KeyState> keyStates() {
     return keys.states();
   }

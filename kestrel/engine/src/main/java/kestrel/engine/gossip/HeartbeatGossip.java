@@ -35,6 +35,8 @@ public final class HeartbeatGossip {
   /** For each peer and member, the last few beats that the peer is known to have had. */
   private final Map<PeerId, Map<Key, Set<Beat>>> known = new HashMap<>();
 
+  private final Set<Beat> fromRoots = BoundedMap.newSet(4 * ValidatorSet.MAX_MEMBERS);
+
   public HeartbeatGossip(PeerContext context) {
     Hash genesisHash = context.consensus.genesis().hash();
     this.context = context;
@@ -49,6 +51,9 @@ public final class HeartbeatGossip {
       Key key = heartbeat.member();
       if (context.currentSet().contains(key) || context.consensus.isIncoming(key)) {
         learns(peer, heartbeat);
+        if (peer.tree.isFellowRoot) {
+          fromRoots.add(heartbeat.beat());
+        }
       }
     }
     List<Heartbeat> news =
@@ -80,17 +85,16 @@ public final class HeartbeatGossip {
     List<Heartbeat> held = context.consensus.heldHeartbeats();
     int[] members =
         held.stream().mapToInt(each -> context.currentSet().indexOf(each.member())).toArray();
-    BitSet own = new BitSet();
-    context.settings.proofs().stream()
-        .mapToInt(proof -> context.currentSet().indexOf(proof.key()))
-        .filter(member -> member >= 0)
-        .forEach(own::set);
+    BitSet own = context.ownMembers();
     List<Heartbeat> calls = context.consensus.heldCalls();
     for (Peer peer : held.isEmpty() && calls.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
       List<Heartbeat> lacks = new ArrayList<>();
       for (int i = 0; i < members.length; i++) {
         boolean isWanted =
-            !peer.isCongested && (held.size() <= FEW || peer.wants.members().names(members[i]));
+            !peer.isCongested
+                && (held.size() <= FEW
+                    || peer.wants.members().names(members[i])
+                    || rises(held.get(i), peer));
         if ((isWanted || own.get(members[i])) && learns(peer, held.get(i))) {
           lacks.add(held.get(i));
         }
@@ -105,6 +109,11 @@ public final class HeartbeatGossip {
         context.send(peer, new Heartbeats(batch));
       }
     }
+  }
+
+  /** N17.2 and N17.3. */
+  private boolean rises(Heartbeat heartbeat, Peer peer) {
+    return peer.tree.isUpward() && !fromRoots.contains(heartbeat.beat());
   }
 
   /** Notes that the peer has the heartbeat, and says whether that is news. */

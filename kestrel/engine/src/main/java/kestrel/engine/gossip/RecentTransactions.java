@@ -34,6 +34,12 @@ public final class RecentTransactions {
      */
     boolean isForAll;
 
+    /** Whether it has entered the trees at this node, and so goes up and across whole (N17.3). */
+    boolean isRising;
+
+    /** Whether the node had to ask for it, of a peer that is no first parent or child. */
+    boolean isFromMesh;
+
     int repeats;
 
     /** Whether it has left the pool, or has come in a block. */

@@ -61,6 +61,8 @@ public final class TransactionFetch {
   final Favourites offerSources;
   private final PeerContext context;
   private final AdmissionQueue admission;
+  private final TransactionGossip outward;
+  private final Supply supply;
   private final RecentTransactions recent;
   private final Timer timer;
   private final Timer stockTimer;
@@ -71,7 +73,13 @@ public final class TransactionFetch {
   private final NavigableMap<Long, List<Long>> due = new TreeMap<>();
 
   public TransactionFetch(
-      PeerContext context, RecentTransactions recent, AdmissionQueue admission) {
+      PeerContext context,
+      RecentTransactions recent,
+      AdmissionQueue admission,
+      TransactionGossip outward,
+      Supply supply) {
+    this.outward = outward;
+    this.supply = supply;
     this.offerSources = new Favourites(context, 4, 3);
     this.context = context;
     this.recent = recent;
@@ -103,19 +111,45 @@ public final class TransactionFetch {
 
   public void receive(Peer peer, Transactions message) {
     recent.forgetUnpooledBefore(context.staleMillis());
+    BitSet holders = holdersWith(peer);
+    List<RecentTransactions.Entry> news = new ArrayList<>();
     for (Transaction transaction : message.transactions()) {
       RecentTransactions.Entry entry = recent.find(transaction.shortId());
+      boolean wasAsked =
+          wanted.get(transaction.shortId()) instanceof Wanted open && open.asked.peer.equals(peer);
       if (entry == null
           && peer.account.afford(Budget.REFUSALS, Prices.ofValidating(transaction))
           && admission.add(peer, transaction)) {
         entry = recent.arrive(transaction, context.now());
         entry.source = peer.id;
         entry.holders.or(unwant(transaction.shortId()));
+        entry.isFromMesh = wasAsked && !peer.tree.isFirstParent() && !peer.tree.isChild();
+        news.add(entry);
       }
       if (entry != null) {
         entry.holders.set(peer.seat);
+        if (!wasAsked) {
+          entry.holders.or(holders);
+          if (peer.tree.isChild()) {
+            outward.handedIn(entry);
+          }
+        }
       }
     }
+    if (peer.tree.isFirstParent()) {
+      outward.passDown(news);
+    }
+  }
+
+  /** N17.3: what a root or a parent sends unasked, all the others are being sent too. */
+  private BitSet holdersWith(Peer sender) {
+    BitSet seats = new BitSet();
+    if (sender.tree.isUpward()) {
+      context.treePeers().stream()
+          .filter(peer -> peer.tree.isUpward())
+          .forEach(peer -> seats.set(peer.seat));
+    }
+    return seats;
   }
 
   /** A transaction is paid for on arrival, and the price comes back if the pool takes it. */
@@ -123,6 +157,7 @@ public final class TransactionFetch {
     entry.holders.or(unwant(entry.transaction.shortId()));
     if (refund(entry) instanceof Peer source) {
       offerSources.wasFirst(source);
+      supply.pooled(entry.isFromMesh);
       entry.isAbroad = source.isActive() && source.relays() && !source.route.asks();
     }
   }
@@ -155,7 +190,10 @@ public final class TransactionFetch {
 
   /** This node may be the only way to the authors for a peer that asks (N13.1). */
   boolean wantsOffersOf(Peer peer) {
-    return offerSources.includes(peer) || peer.route.asks();
+    return (context.leansOnTrees() ? peer.tree.isWitness : offerSources.includes(peer))
+        || peer.route.asks()
+        || peer.tree.isUpward()
+        || peer.tree.isFirstChild();
   }
 
   public void forget(Peer peer) {

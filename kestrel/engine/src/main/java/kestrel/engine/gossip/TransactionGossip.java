@@ -2,8 +2,10 @@ package kestrel.engine.gossip;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,10 +22,12 @@ import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.Timer;
+import kestrel.engine.peers.TreeLink;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.TokenBucket;
 import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.Wants;
 
@@ -69,15 +73,24 @@ public final class TransactionGossip {
     }
   }
 
+  private record LateOffer(List<Entry> ordered, long dueMillis) {}
+
   private final PeerContext context;
   private final RecentTransactions recent;
   private final Routes routes;
   private final Timer offerTimer;
   private final Timer pushTimer;
+  private final Timer treeTimer;
+  private final Timer lateOfferTimer;
   private final Timer sweepTimer;
   private final Timer repeatTimer;
   private final SequencedSet<Entry> unoffered = new LinkedHashSet<>();
   private final SequencedSet<Entry> unpushed = new LinkedHashSet<>();
+  private final SequencedSet<Entry> forTrees = new LinkedHashSet<>();
+
+  /** What fed peers have yet to be offered, in case the trees do not bring it (N17.2). */
+  private final Deque<LateOffer> lateOffers = new ArrayDeque<>();
+
   private final Map<Peer, Recipient> recipients = new LinkedHashMap<>();
 
   /** When blocks, or this node, were last seen to have no room to spare. */
@@ -91,6 +104,8 @@ public final class TransactionGossip {
     this.recent = recent;
     this.offerTimer = context.newTimer();
     this.pushTimer = context.newTimer();
+    this.treeTimer = context.newTimer();
+    this.lateOfferTimer = context.newTimer();
     this.sweepTimer = context.newTimer();
     this.repeatTimer = context.newTimer();
   }
@@ -99,6 +114,79 @@ public final class TransactionGossip {
     entry.isForAll |= local;
     (local ? unpushed : unoffered).addLast(entry);
     pace(local ? pushTimer : offerTimer, local ? HURRIED_PUSHES : HURRIED_OFFERS);
+    entry.isRising |= local;
+    sendAlongTreesSoon(entry);
+  }
+
+  /** N17.3: a child has sent it unasked. It may have come by the mesh before. */
+  void handedIn(Entry entry) {
+    if (!entry.isRising) {
+      entry.isRising = true;
+      sendAlongTreesSoon(entry);
+    }
+  }
+
+  /**
+   * N17.3: these have just come from the first parent. A root has validated them, so children that
+   * take any priority need not wait for this node to do so again.
+   */
+  void passDown(List<Entry> news) {
+    for (Peer peer : context.treePeers()) {
+      if (peer.tree.isFirstChild() && peer.wants.takesAllFrom(0) && !peer.isCongested) {
+        send(
+            peer,
+            news.stream()
+                .filter(entry -> entry.transaction.isSmall() && !entry.holders.get(peer.seat))
+                .toList());
+      }
+    }
+  }
+
+  private void sendAlongTreesSoon(Entry entry) {
+    if (entry.standing != null
+        && (context.place.children() > 0 || (entry.isRising && !context.treePeers().isEmpty()))) {
+      forTrees.add(entry);
+      treeTimer.paced(context.params.gossipMillis() / 50);
+    }
+  }
+
+  /** Large ones are left to be offered, since ten copies of a flood would fill the node's link. */
+  private void sendAlongTrees() {
+    forTrees.removeIf(entry -> !entry.transaction.isSmall());
+    List<Entry> all = OfferOrder.of(forTrees);
+    List<Entry> rising = all.stream().filter(entry -> entry.isRising).toList();
+    List<Entry> own = rising.stream().filter(entry -> entry.isForAll).toList();
+    forTrees.clear();
+    for (Peer peer : context.treePeers()) {
+      TreeLink link = peer.tree;
+      if (link.isFirstChild()) {
+        send(peer, choose(peer, all, 0));
+      } else if (link.isUpward()) {
+        send(peer, choose(peer, link.isFirstParent() || link.isFellowRoot ? rising : own, 0));
+      }
+    }
+  }
+
+  /** N17.2: whether the trees will mostly have brought the peer a transaction before long. */
+  private static boolean isOfferedLate(Peer peer) {
+    TreeLink link = peer.tree;
+    return link.theirs.isFed()
+        && link.role != Tree.Role.ROOT
+        && !link.isParent()
+        && !link.isFirstChild();
+  }
+
+  private void offerLate() {
+    List<Entry> due = new ArrayList<>();
+    while (!lateOffers.isEmpty() && lateOffers.getFirst().dueMillis <= context.now()) {
+      due.addAll(lateOffers.removeFirst().ordered);
+    }
+    for (Peer peer : context.peers()) {
+      offer(peer, choose(peer, due, 0));
+    }
+    if (!lateOffers.isEmpty()) {
+      lateOfferTimer.at(lateOffers.getFirst().dueMillis);
+    }
   }
 
   /** N5: a node that turns this one away never says what it wants, but it still listens. */
@@ -129,7 +217,9 @@ public final class TransactionGossip {
 
   /** What is pooled before then will have to wait for it, to be offered. */
   public long nextOfferMillis() {
-    return offeredMillis + leastMillis(HURRIED_OFFERS);
+    return context.place.role() == Tree.Role.LEAF
+        ? offeredMillis + leastMillis(HURRIED_OFFERS)
+        : Long.MIN_VALUE;
   }
 
   public void forget(Peer peer) {
@@ -137,6 +227,12 @@ public final class TransactionGossip {
   }
 
   public void advance() {
+    if (treeTimer.fires()) {
+      sendAlongTrees();
+    }
+    if (lateOfferTimer.firesAfterResting(context.params.gossipMillis() / 5)) {
+      offerLate();
+    }
     if (pushTimer.fires()) {
       List<Entry> ordered = OfferOrder.of(unpushed);
       context.peers().forEach(peer -> send(peer, choose(peer, ordered, 0)));
@@ -145,7 +241,18 @@ public final class TransactionGossip {
     if (offerTimer.fires() && !unoffered.isEmpty()) {
       offeredMillis = context.now();
       List<Entry> ordered = OfferOrder.of(unoffered);
-      context.peers().forEach(peer -> offer(peer, choose(peer, ordered, 0)));
+      boolean isAnyLate = false;
+      for (Peer peer : context.peers()) {
+        if (isOfferedLate(peer)) {
+          isAnyLate = true;
+        } else {
+          offer(peer, choose(peer, ordered, 0));
+        }
+      }
+      if (isAnyLate) {
+        lateOffers.add(new LateOffer(ordered, context.now() + context.params.gossipMillis() / 5));
+        lateOfferTimer.at(lateOffers.getFirst().dueMillis);
+      }
       unoffered.clear();
     }
     if (repeatTimer.fires()) {

@@ -58,12 +58,15 @@ public final class VoteFetch {
   private final Consensus consensus;
   private final VoteSources sources;
   private final GatheredRound gathered;
+  private final Supply supply;
   private final VerificationQueue<Vote> unchecked;
   private final Timer timer;
   private final Timer forgetTimer;
   private final Map<Stage, Search> searches = new LinkedHashMap<>();
 
-  public VoteFetch(PeerContext context, VoteSources sources, GatheredRound gathered) {
+  public VoteFetch(
+      PeerContext context, VoteSources sources, GatheredRound gathered, Supply supply) {
+    this.supply = supply;
     this.gathered = gathered;
     this.context = context;
     this.consensus = context.consensus;
@@ -181,6 +184,14 @@ public final class VoteFetch {
     // Votes of a round that this node has left are in no hurry, and are relayed in none.
     boolean isPast = stage.position.round() < consensus.position().round();
     int leisure = isPast ? 6 : 1;
+    boolean isAwaited =
+        stage.isVetted
+            && stage.position.equals(consensus.position())
+            && held.entrySet().stream()
+                    .filter(each -> each.getKey().kind() == stage.kind)
+                    .mapToInt(each -> each.getValue().cardinality())
+                    .sum()
+                < context.currentSet().threshold();
     for (Peer peer : peers) {
       BitSet asking = new BitSet();
       requireNonNull(search.claims.get(peer))
@@ -200,6 +211,7 @@ public final class VoteFetch {
       if (!asking.isEmpty()) {
         MemberMask members = MemberMask.of(asking, context.currentSet().size());
         context.send(peer, new WantVotes(stage.position, stage.kind, members));
+        supply.askedForVotes(isAwaited ? asking.cardinality() : 0);
       }
     }
   }

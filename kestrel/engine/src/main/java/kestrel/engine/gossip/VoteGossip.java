@@ -17,6 +17,8 @@ import kestrel.engine.peers.Timer;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantVotes;
 
@@ -31,24 +33,34 @@ public final class VoteGossip {
   /** A vote waits for half of this at each of its three or four hops. */
   private static final long MAX_PUSH_MILLIS = 20;
 
+  /** The same in the trees, where a node has few to send to (N17.3). */
+  private static final long MAX_TREE_MILLIS = 10;
+
   /**
-   * For one peer and ballot: the votes that it has or has been sent, and those that it was shown.
+   * For one peer and ballot: the votes that it has or has been sent, those that it was shown, and
+   * those that it has handed in for the trees.
    */
-  private record Known(BitSet has, BitSet shown) {}
+  private record Known(BitSet has, BitSet shown, BitSet handedIn) {}
 
   private enum Occasion {
     /** Only signatures that the peer is waiting for. */
     PUSH,
+    /** The same, but only along the trees, and so more often (N17). */
+    TREES,
     /** Also the other wanted ones, and news of those that it does not want. */
     SUMMARY,
     /** All that is held is shown again, in case the peer has dropped it (F10). */
     REPEAT
   }
 
+  /** Never changed. */
+  private static final BitSet NONE = new BitSet(0);
+
   private final PeerContext context;
   private final Consensus consensus;
   private final GatheredRound gathered;
   private final Timer pushTimer;
+  private final Timer treeTimer;
   private final Timer summaryTimer;
   private final Timer repeatTimer;
   private final Map<Peer, Map<Ballot, Known>> known = new LinkedHashMap<>();
@@ -66,6 +78,7 @@ public final class VoteGossip {
     this.context = context;
     this.consensus = context.consensus;
     this.pushTimer = context.newTimer();
+    this.treeTimer = context.newTimer();
     this.summaryTimer = context.newTimer();
     this.repeatTimer = context.newTimer();
   }
@@ -73,10 +86,32 @@ public final class VoteGossip {
   public void noteHas(Peer peer, Votes message) {
     Map<Ballot, Known> ballots = known.getOrDefault(peer, Map.of());
     if (ballots.size() < MAX_BALLOTS_PER_PEER || ballots.containsKey(message.ballot())) {
-      BitSet has = knownTo(peer, message.ballot()).has;
-      has.or(BitSet.valueOf(message.have()));
-      has.or(BitSet.valueOf(message.included()));
+      Known theirs = knownTo(peer, message.ballot());
+      BitSet included = BitSet.valueOf(message.included());
+      theirs.has.or(BitSet.valueOf(message.have()));
+      theirs.has.or(included);
+      if (!context.treePeers().isEmpty() && !included.isEmpty()) {
+        noteHandedIn(peer, theirs, included);
+      }
     }
+  }
+
+  /** N17.2 and N17.3: the votes that may have no other way into the trees. */
+  private void noteHandedIn(Peer peer, Known theirs, BitSet included) {
+    if (!peer.tree.isChild() && !peer.route.asks()) {
+      if (context.place.role() == Tree.Role.LEAF || peer.tree.theirs.isFed()) {
+        return;
+      }
+      included.and(peer.membersIn(context.currentSet()));
+    }
+    theirs.handedIn.or(included);
+    sendAlongTreesSoon();
+  }
+
+  /** Whether the peer is known to have this member's vote, or a quorum of its like. */
+  public boolean hasShown(Peer peer, Ballot ballot, int member) {
+    return known.getOrDefault(peer, Map.of()).get(ballot) instanceof Known theirs
+        && (theirs.has.get(member) || theirs.has.cardinality() >= context.currentSet().threshold());
   }
 
   public void receive(Peer peer, WantVotes want) {
@@ -119,6 +154,28 @@ public final class VoteGossip {
     long periodMillis = context.params.gossipMillis();
     pushTimer.paced(context.load.stretch(Math.min(periodMillis / 25, MAX_PUSH_MILLIS)));
     summaryTimer.after(context.load.stretch(periodMillis * 2 / 5));
+    sendAlongTreesSoon();
+  }
+
+  private void sendAlongTreesSoon() {
+    if (!context.treePeers().isEmpty()) {
+      treeTimer.paced(Math.min(context.params.gossipMillis() / 50, MAX_TREE_MILLIS));
+    }
+  }
+
+  /** Children should not wait for the votes that complete a quorum. */
+  public void checked(List<Vote> good) {
+    if (context.place.children() > 0 && !good.isEmpty()) {
+      Ballot ballot = good.getLast().ballot();
+      int threshold = context.currentSet().threshold();
+      for (TargetVotes held : consensus.heldVotes(ballot.position().round())) {
+        if (held.ballot().equals(ballot)
+            && held.size() >= threshold
+            && held.size() - good.size() < threshold) {
+          treeTimer.now();
+        }
+      }
+    }
   }
 
   public void forget(Peer peer) {
@@ -154,6 +211,9 @@ public final class VoteGossip {
     if (pushTimer.fires()) {
       sendHeldVotes(Occasion.PUSH);
     }
+    if (treeTimer.fires()) {
+      sendHeldVotes(Occasion.TREES);
+    }
   }
 
   private void sendHeldVotes(Occasion occasion) {
@@ -164,40 +224,72 @@ public final class VoteGossip {
     if (gathered.position() instanceof Position far) {
       held.addAll(consensus.heldVotes(far.round()));
     }
+    List<BitSet> rising = held.stream().map(votes -> handedIn(votes.ballot())).toList();
     int strangers = 0;
-    for (Peer peer : held.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
+    for (Peer peer : occasion == Occasion.TREES ? context.treePeers() : context.peers()) {
       Position theirs = peer.status().position();
-      if (theirs.setId() != position.setId()) {
+      if (!peer.relays() || theirs.setId() != position.setId()) {
         continue;
       }
-      boolean isPushedTo = peer.isVetted() || ++strangers <= MAX_STRANGERS_PUSHED_TO;
+      boolean isPushedTo =
+          peer.isVetted() || peer.tree.isChild() || ++strangers <= MAX_STRANGERS_PUSHED_TO;
       BitSet wanted =
           isPushedTo ? peer.wants.members().within(context.currentSet().size()) : new BitSet();
-      for (TargetVotes votes : held) {
-        if (votes.ballot().position().round() >= theirs.round() - 1) {
-          sendIfDue(peer, votes, wanted, occasion);
+      for (int i = 0; i < held.size(); i++) {
+        Ballot ballot = held.get(i).ballot();
+        if (ballot.position().round() >= theirs.round() - 1) {
+          BitSet urgent = peer.tree.isUpward() ? rising.get(i) : ownFor(peer, ballot);
+          sendIfDue(peer, held.get(i), wanted, urgent, occasion);
         }
       }
     }
   }
 
-  private void sendIfDue(Peer peer, TargetVotes held, BitSet wanted, Occasion occasion) {
+  /** With the node's own. */
+  private BitSet handedIn(Ballot ballot) {
+    BitSet all = (BitSet) own.getOrDefault(ballot, NONE).clone();
+    if (!context.treePeers().isEmpty()) {
+      for (Map<Ballot, Known> ballots : known.values()) {
+        if (ballots.get(ballot) instanceof Known theirs) {
+          all.or(theirs.handedIn);
+        }
+      }
+    }
+    return all;
+  }
+
+  /** N17.2: prevotes are enough for a quiet peer to judge its parents by, and to hear a twin. */
+  private BitSet ownFor(Peer peer, Ballot ballot) {
+    return peer.tree.theirs.isQuiet() && ballot.kind() != VoteKind.PREVOTE
+        ? NONE
+        : own.getOrDefault(ballot, NONE);
+  }
+
+  private void sendIfDue(
+      Peer peer, TargetVotes held, BitSet wanted, BitSet urgent, Occasion occasion) {
+    boolean isQuiet = peer.tree.theirs.isQuiet();
+    if (wanted.isEmpty()
+        && urgent.isEmpty()
+        && (isQuiet || occasion == Occasion.PUSH || occasion == Occasion.TREES)) {
+      return;
+    }
     Known theirs = knownTo(peer, held.ballot());
     BitSet lacks = held.members();
     lacks.andNot(theirs.has);
     if (lacks.isEmpty() && occasion != Occasion.REPEAT) {
       return;
     }
-    BitSet ours = own.getOrDefault(held.ballot(), new BitSet(0));
     BitSet due = (BitSet) wanted.clone();
-    due.or(ours);
+    due.or(urgent);
     due.and(lacks);
     lacks.andNot(theirs.shown);
     boolean isDue =
         switch (occasion) {
-          case PUSH -> due.intersects(ours) || (!due.isEmpty() && isWaiting(peer, held, theirs));
-          case SUMMARY -> !due.isEmpty() || (!lacks.isEmpty() && !mayShowLater(peer, held));
-          case REPEAT -> true;
+          case PUSH, TREES ->
+              due.intersects(urgent) || (!due.isEmpty() && isWaiting(peer, held, theirs));
+          case SUMMARY ->
+              !due.isEmpty() || (!isQuiet && !lacks.isEmpty() && !mayShowLater(peer, held));
+          case REPEAT -> !isQuiet || !due.isEmpty();
         };
     if (isDue) {
       send(peer, held, due);
@@ -247,6 +339,6 @@ public final class VoteGossip {
   private Known knownTo(Peer peer, Ballot ballot) {
     return known
         .computeIfAbsent(peer, _ -> new HashMap<>())
-        .computeIfAbsent(ballot, _ -> new Known(new BitSet(), new BitSet()));
+        .computeIfAbsent(ballot, _ -> new Known(new BitSet(), new BitSet(), new BitSet()));
   }
 }

@@ -6,6 +6,7 @@ import kestrel.engine.peers.Favourites;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Timer;
+import kestrel.engine.peers.TreeLink;
 import kestrel.protocol.wire.MemberMask;
 import kestrel.protocol.wire.Wants;
 
@@ -37,6 +38,11 @@ public final class WantsBeacon {
   /** The peers have changed, or what they can give. */
   public void reconsider() {
     choiceTimer.paced(context.params.gossipMillis() / 10);
+  }
+
+  /** Its place in the trees has changed, and a round may be waiting for that. */
+  public void tellNow() {
+    choiceTimer.now();
   }
 
   public void advance() {
@@ -72,20 +78,28 @@ public final class WantsBeacon {
   private void tellPeers() {
     entrySources.fill();
     offerSources.fill();
-    Map<Peer, MemberMask> members = voteSources.choose();
+    Map<Peer, MemberMask> members = context.leansOnTrees() ? Map.of() : voteSources.choose();
     for (Peer peer : context.peers()) {
       Wants wants =
           !followsVotes
               ? Wants.NOTHING
               : new Wants(
-                  entrySources.includes(peer),
+                  entrySources.includes(peer) || listsBlocks(peer),
                   transactions.wantsOffersOf(peer),
                   transactions.leastPriority(peer),
-                  members.getOrDefault(peer, MemberMask.NOBODY));
+                  peer.tree.isParent()
+                      ? MemberMask.EVERYBODY
+                      : members.getOrDefault(peer, MemberMask.NOBODY));
       if (!wants.equals(peer.wanted)) {
         peer.wanted = wants;
         context.send(peer, wants);
       }
     }
+  }
+
+  /** N17: a block may enter the trees anywhere, and spreads from there within its region. */
+  private static boolean listsBlocks(Peer peer) {
+    TreeLink link = peer.tree;
+    return link.isFirstParent() || link.isFirstChild() || (link.isFellowRoot && peer.isNear());
   }
 }

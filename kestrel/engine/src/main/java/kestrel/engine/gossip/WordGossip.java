@@ -88,6 +88,13 @@ public final class WordGossip {
       return _ -> true;
     }
     List<Key> authors = context.consensus.authorsOf(word.slot());
-    return peer -> peer.wants.members().names(member) || authors.stream().anyMatch(peer::hasProved);
+    boolean isRising =
+        context.treePeers().stream()
+            .noneMatch(peer ->
+                peer.tree.isFellowRoot && known.getOrDefault(peer.id, Set.of()).contains(word));
+    return peer ->
+        peer.wants.members().names(member)
+            || (isRising && peer.tree.isUpward())
+            || authors.stream().anyMatch(peer::hasProved);
   }
 }

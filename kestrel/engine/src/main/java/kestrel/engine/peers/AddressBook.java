@@ -45,6 +45,9 @@ public final class AddressBook {
      */
     int wants;
 
+    /** Whether the last dial was made because a root was said to be there (N17). */
+    boolean isForTrees;
+
     /** Why the last dial did not give a peer that is still there. */
     @Nullable String trouble;
 
@@ -162,6 +165,10 @@ public final class AddressBook {
     return byAddress.get(address) instanceof Entry entry && entry.wants > 0;
   }
 
+  boolean isForTrees(@Nullable Address address) {
+    return byAddress.get(address) instanceof Entry entry && entry.isForTrees;
+  }
+
   /** Whether a dial of a boot node has reached this identity. */
   boolean isBootNode(Key identity) {
     return context.settings.bootNodes().stream()
@@ -219,11 +226,19 @@ public final class AddressBook {
     List<Peers.Entry> sample = new ArrayList<>();
     for (int i = 0; i < entries.size() && sample.size() < Peers.MAX_COUNT; i++) {
       Collections.swap(entries, i, context.random.nextInt(i, entries.size()));
-      if ((!asker.isPrivate() || entries.get(i).isVouchedFor()) && !isSecret(entries.get(i))) {
+      if (mayName(entries.get(i), asker)) {
         sample.add(entries.get(i).listed());
       }
     }
     return new Peers(sample);
+  }
+
+  boolean mayName(String address, Origin reader) {
+    return byAddress.get(Address.parse(address)) instanceof Entry entry && mayName(entry, reader);
+  }
+
+  private boolean mayName(Entry entry, Origin reader) {
+    return (!reader.isPrivate() || entry.isVouchedFor()) && !isSecret(entry);
   }
 
   private boolean isSecret(Entry entry) {

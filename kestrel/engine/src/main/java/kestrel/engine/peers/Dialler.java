@@ -65,6 +65,14 @@ final class Dialler {
     }
   }
 
+  void dialRoot(Address address) {
+    AddressBook.Entry entry = book.entryOf(address);
+    if (book.pins.mayDial(entry) && !dialling.containsKey(address) && !leadsHere(entry)) {
+      dial(entry, connected());
+      entry.isForTrees = true;
+    }
+  }
+
   void needless(Address address) {
     dialling.remove(address);
     book.entryOf(address).reachedMillis = context.now();
@@ -254,6 +262,7 @@ final class Dialler {
   }
 
   private void dial(AddressBook.Entry entry, Set<Key> spared) {
+    entry.isForTrees = false;
     dialling.put(entry.address, entry);
     context.emit(new Effect.Dial(entry.address, entry.isBoot || entry.mayBePrivate, spared));
   }
@@ -271,6 +280,9 @@ final class Dialler {
   }
 
   private long count(Predicate<Peer> suits) {
-    return context.connections.values().stream().filter(Peer::isAdmitted).filter(suits).count();
+    return context.connections.values().stream()
+        .filter(peer -> peer.isAdmitted() && peer.standing != Peer.Standing.FOR_TREES)
+        .filter(suits)
+        .count();
   }
 }

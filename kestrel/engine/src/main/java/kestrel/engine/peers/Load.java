@@ -68,6 +68,9 @@ public final class Load {
   /** The lesser lateness of the last two ticks, since one alone may only show a pause. */
   private long queueMillis;
 
+  /** How long the last hundred or so ticks were kept waiting, on average. */
+  private long waitMicros;
+
   /** How long the last finalized block took to become so. */
   private long finalityMillis;
 
@@ -148,7 +151,18 @@ public final class Load {
   public void ticked(long lateMillis) {
     queueMillis = Math.min(lastLateMillis, lateMillis);
     lastLateMillis = lateMillis;
+    waitMicros += (1000 * Math.min(lateMillis, context.params.gossipMillis()) - waitMicros) / 128;
     noteDelay(queueMillis);
+  }
+
+  /** What a message that passes through this node must expect to wait for its thread. */
+  public long waitMicros() {
+    return waitMicros;
+  }
+
+  /** Whether messages that came some time ago may still be unread. */
+  public boolean isLateNow() {
+    return lastLateMillis >= context.params.gossipMillis() / 20;
   }
 
   public void finalized(Header block) {

@@ -34,6 +34,8 @@ public final class Peer {
     RESERVED,
     /** In a place of its own (N5.1). */
     PINNED,
+    /** In a place that it keeps only while the trees use the connection (N17). */
+    FOR_TREES,
     /** About to be closed. */
     LEAVING
   }
@@ -73,6 +75,13 @@ public final class Peer {
 
   /** The last that it sent (N13.1). */
   public Route route = Route.UNKNOWN;
+
+  public final TreeLink tree = new TreeLink();
+
+  /** When the last message came from it, and went to it. */
+  public long heardMillis;
+
+  public long sentMillis;
 
   /** N8: of the last roll that it sent. */
   public @Nullable Beat lastRoll;
@@ -114,6 +123,11 @@ public final class Peer {
   /** N13.1: whether it takes transactions, and so has some to pass on. */
   public boolean relays() {
     return status().followsVotes();
+  }
+
+  /** N16. */
+  public boolean isNear() {
+    return roundTrip.isWithin(Pings.NEAR_MILLIS);
   }
 
   public boolean hasStatus() {

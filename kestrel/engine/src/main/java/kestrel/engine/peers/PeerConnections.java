@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens, greets and closes connections (N1, N3, N5). */
 public final class PeerConnections {
   private static final long GREETING_MILLIS = 10_000;
+  private static final int IDLE_TREE_LINK_UNITS = 3;
   private static final int SILENT_UNITS = 2;
   private static final long SILENT_EXTRA_MILLIS = 2000;
 
@@ -116,6 +117,31 @@ public final class PeerConnections {
   /** Dials once more though the address has led to a peer, since it may lead to others too. */
   public void dialAgain(Address address) {
     dialler.dialAgain(address);
+  }
+
+  /** N17: the peer has said that a root is at this address. */
+  public void dialRoot(String text, Peer namer) {
+    if (Address.parse(text) instanceof Address address
+        && address.isDiallable()
+        && (book.knows(text) || namer.account.afford(Budget.ADDRESSES, 1))) {
+      book.hear(text, null, null, namer.origin.isPrivate());
+      dialler.dialRoot(address);
+    }
+  }
+
+  /** N5 and N5.1 keep some addresses from some peers. */
+  public boolean mayName(String address, Peer reader) {
+    return book.mayName(address, reader.origin);
+  }
+
+  public void closeIdleTreeLinks() {
+    for (Peer peer : context.peers()) {
+      if (peer.standing == Peer.Standing.FOR_TREES
+          && !peer.tree.isInUse()
+          && context.now() - peer.connectedMillis >= context.units(IDLE_TREE_LINK_UNITS)) {
+        close(peer, "the trees have no use for it");
+      }
+    }
   }
 
   public void stopWanting(Address address) {
@@ -389,7 +415,9 @@ public final class PeerConnections {
 
   private void admit(Peer peer) {
     Peer.Standing place = room.placeFor(peer);
-    if (place == Peer.Standing.LEAVING) {
+    if (place == Peer.Standing.LEAVING && room.hasTreePlace(peer)) {
+      place = Peer.Standing.FOR_TREES;
+    } else if (place == Peer.Standing.LEAVING) {
       Peer victim = room.victimFor(peer);
       if (victim == null) {
         sendAddresses(peer);

@@ -1,6 +1,7 @@
 package kestrel.engine.peers;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.random.RandomGenerator;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.TreePlace;
 import kestrel.engine.consensus.Consensus;
 import kestrel.engine.consensus.SyncInputs;
 import kestrel.engine.consensus.SyncView;
@@ -18,6 +20,7 @@ import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Tree;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,9 @@ public final class PeerContext {
   public static final int RETRY_UNITS = 5;
 
   private static final int WATCHED_UNITS = 20;
+
+  /** A parent brings what all the other peers would, so it may cause so many times their work. */
+  private static final int PARENTS_WORK = 5;
 
   public final Consensus consensus;
 
@@ -46,6 +52,8 @@ public final class PeerContext {
   /** Every open connection, in the order made. */
   public final SequencedMap<PeerId, Peer> connections = new LinkedHashMap<>();
 
+  public TreePlace place = TreePlace.NOWHERE;
+
   final WorkLedger ledger;
 
   /** The peers whose debts of work the current event has changed. */
@@ -54,6 +62,7 @@ public final class PeerContext {
   private final List<Timer> timers = new ArrayList<>();
   private List<Effect> effects = new ArrayList<>();
   private @Nullable List<Peer> peers;
+  private List<Peer> treePeers = List.of();
   private long nowMillis;
 
   /** Until then the node follows votes for the sake of its clients. */
@@ -189,12 +198,41 @@ public final class PeerContext {
     return peers;
   }
 
+  /** Its parents, children and fellow roots (N17). */
+  public List<Peer> treePeers() {
+    return treePeers;
+  }
+
+  /** Returns whether they have changed. */
+  public boolean setTreePeers() {
+    List<Peer> before = treePeers;
+    treePeers =
+        peers().stream().filter(peer -> peer.tree.isUpward() || peer.tree.isChild()).toList();
+    return !treePeers.equals(before);
+  }
+
+  /** N17: whether it wants little of the mesh. A root goes on using that in full. */
+  public boolean leansOnTrees() {
+    return place.isFed() && place.role() != Tree.Role.ROOT;
+  }
+
+  /** The members whose keys it proves, by their indices in the current set. */
+  public BitSet ownMembers() {
+    BitSet own = new BitSet();
+    settings.proofs().stream()
+        .mapToInt(proof -> currentSet().indexOf(proof.key()))
+        .filter(member -> member >= 0)
+        .forEach(own::set);
+    return own;
+  }
+
   public boolean isConnected(Peer peer) {
     return connections.containsKey(peer.id);
   }
 
   void peersChanged() {
     peers = null;
+    treePeers = treePeers.stream().filter(peer -> isConnected(peer) && peer.isActive()).toList();
   }
 
   public long finalizedNumber() {
@@ -237,12 +275,13 @@ public final class PeerContext {
   }
 
   public void send(Peer peer, Message message) {
+    peer.sentMillis = nowMillis;
     emit(new Effect.Send(peer.id, message));
   }
 
   /** Charges {@link Budget#WORK}. A negative price is a refund. */
   public void charge(Peer peer, long price) {
-    peer.account.charge(Budget.WORK, price);
+    peer.account.charge(Budget.WORK, peer.tree.isParent() ? price / PARENTS_WORK : price);
     charged.add(peer);
   }
 

@@ -8,11 +8,18 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.wire.Feature;
+import kestrel.protocol.wire.Tree;
 import org.jspecify.annotations.Nullable;
 
 /** Whom the node has places for (N5). */
 final class PeerSlots {
   private static final int TURN_UNITS = 5;
+
+  /** Of a root, for callers: the other roots, its children, and some that come to ask. */
+  private static final int MEMBERS_TREE_PLACES = 64;
+
+  private static final int OTHERS_TREE_PLACES = 8;
 
   private final PeerContext context;
   private final AddressBook book;
@@ -64,6 +71,9 @@ final class PeerSlots {
     if (newcomer.isPinned) {
       return Peer.Standing.PINNED;
     }
+    if (book.isForTrees(newcomer.dialled)) {
+      return Peer.Standing.FOR_TREES;
+    }
     if (mayHaveReservedPlace(newcomer) && hasReservedPlace(newcomer)) {
       return Peer.Standing.RESERVED;
     }
@@ -77,6 +87,21 @@ final class PeerSlots {
             || (dialled && !context.settings.discovery())
             || book.isWanted(newcomer.dialled);
     return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
+  }
+
+  /** N17: whether this is a root, with room to hear what a caller wants of it. */
+  boolean hasTreePlace(Peer newcomer) {
+    boolean isMember = newcomer.isMemberOf(context.currentSet());
+    long taken =
+        context.connections.values().stream()
+            .filter(peer -> peer.standing == Peer.Standing.FOR_TREES && !peer.wasDialled())
+            .filter(peer -> peer.isMemberOf(context.currentSet()) == isMember)
+            .count();
+    return context.place.role() == Tree.Role.ROOT
+        && !newcomer.wasDialled()
+        && newcomer.understands(Feature.TREES)
+        && !isUnwelcome(newcomer)
+        && taken < (isMember ? MEMBERS_TREE_PLACES : OTHERS_TREE_PLACES);
   }
 
   /**

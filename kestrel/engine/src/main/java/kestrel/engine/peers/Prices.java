@@ -33,6 +33,7 @@ import kestrel.protocol.wire.Route;
 import kestrel.protocol.wire.StateNodes;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
@@ -99,7 +100,7 @@ public final class Prices {
   /** A Status sets off a look at every peer, and addresses one at the whole address book. */
   private static long itemsIn(Message message) {
     return switch (message) {
-      case Status _, Wants _, Route _ -> 100;
+      case Status _, Wants _, Route _, Tree _ -> 100;
       case WantVotes _, WantEntries _ -> 2000;
       case GetPeers _, Peers _ -> 1000;
       case Hello hello -> hello.proofs().size();

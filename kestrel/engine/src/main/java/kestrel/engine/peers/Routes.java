@@ -119,10 +119,7 @@ public final class Routes {
 
   private boolean isCentral() {
     ValidatorSet set = context.currentSet();
-    BitSet near = new BitSet();
-    context.settings.proofs().stream()
-        .filter(proof -> set.contains(proof.key()))
-        .forEach(proof -> near.set(set.indexOf(proof.key())));
+    BitSet near = context.ownMembers();
     if (near.isEmpty() || context.hasRoundStalled()) {
       return false;
     }

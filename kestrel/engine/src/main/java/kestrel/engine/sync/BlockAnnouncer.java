@@ -11,7 +11,6 @@ import kestrel.crypto.Hash;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.Pings;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
@@ -59,6 +58,8 @@ public final class BlockAnnouncer {
     unaware.removeIf(peer -> peer.knownBlocks.contains(header.hash()));
     int unasked = unaware.size() == context.peers().size() ? FIRST_READERS : 0;
     Collections.shuffle(unaware, context.random);
+    // A root or a hub has more to pass it on to, and more time (N17).
+    unaware.sort(Comparator.comparing((Peer peer) -> peer.tree.role).reversed());
     for (Peer peer : unaware) {
       boolean reads =
           !peer.isCongested
@@ -99,8 +100,7 @@ public final class BlockAnnouncer {
     listing.readers.add(peer.id);
     List<Announce.Entry> entries = new ArrayList<>(listing.ids);
     long spare = MAX_WHOLE_BYTES;
-    for (Fresh each :
-        peer.roundTrip.isWithin(Pings.NEAR_MILLIS) ? List.<Fresh>of() : listing.fresh) {
+    for (Fresh each : peer.isNear() ? List.<Fresh>of() : listing.fresh) {
       if (!each.holders.get(peer.seat) && each.whole.encodedLength() <= spare) {
         spare -= each.whole.encodedLength();
         entries.set(each.index, each.whole);

@@ -369,6 +369,10 @@ public final class LocalValidators {
   }
 
   /** S6.2. */
+  public boolean areAtWork() {
+    return ascending.stream().allMatch(own -> own.voting && !isListening(own));
+  }
+
   boolean isListening(LocalValidator own) {
     return !own.isAdmitted() && clock.timerMillis() < own.listening.endMillis(isMember(own));
   }

@@ -18,7 +18,9 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import kestrel.engine.api.Drop;
+import kestrel.engine.api.ParentLoss;
 import kestrel.engine.api.Reasons;
+import kestrel.engine.api.TreePlace;
 import kestrel.engine.api.VoteCause;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.Setback;
@@ -47,6 +49,7 @@ public final class Activity implements Reasons {
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final RpcLoad rpcLoad = new RpcLoad(registry);
+  private final TreeActivity trees = new TreeActivity(registry);
   private final Deque<Timing> recent = new ArrayDeque<>();
   private final Set<Vote> signersVotes = BoundedMap.newSet(SIGNERS_VOTES);
 
@@ -127,6 +130,16 @@ public final class Activity implements Reasons {
     if (log.isDebugEnabled()) {
       log.debug("Dropped, because {}: {}", label(reason), what);
     }
+  }
+
+  @Override
+  public void placed(TreePlace place) {
+    trees.placed(place);
+  }
+
+  @Override
+  public void lostParent(ParentLoss why, String address) {
+    trees.lostParent(why, address);
   }
 
   public void watchBacklog(LongSupplier backlog) {

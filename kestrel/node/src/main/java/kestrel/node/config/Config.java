@@ -54,6 +54,7 @@ public record Config(
       int maxPeers,
       int validatorPeers,
       boolean discovery,
+      boolean trees,
       boolean followVotes) {
 
     /** Where a node that knows nothing yet can begin. */
@@ -83,6 +84,7 @@ public record Config(
           table.number("max_peers", 25, 1, 1_000),
           table.number("validator_peers", 10, 1, 100),
           table.flag("discovery", true) && !pinnedOnly,
+          table.flag("trees", true),
           // On, a full node always receives votes, so `status` can say whose are missing. Off,
           // since that costs it a validator's traffic of votes, and justifications are enough for
           // it to finalize. Neither gain nor cost was measured on a full node. Turn it on for a

@@ -16,10 +16,11 @@ public enum Feature {
   ROLLS(3),
   ACCOUNTS(4),
   WORDS(5),
-  PINGS(6);
+  PINGS(6),
+  TREES(7);
 
   /** Those that this version understands. */
-  public static final Set<Feature> OURS = Set.of(ROLLS, ACCOUNTS, WORDS, PINGS);
+  public static final Set<Feature> OURS = Set.of(ROLLS, ACCOUNTS, WORDS, PINGS, TREES);
 
   /** A node of 0.2.0 sends claims, copies and routes only to a peer that sets these. */
   private static final long ALWAYS_SET = 0b111;

@@ -21,6 +21,7 @@ public sealed interface Message extends Encodable
         Claims,
         Wants,
         Route,
+        Tree,
         WantVotes,
         WantEntries,
         HaveTransactions,

@@ -44,7 +44,8 @@ public enum Tag {
   ROUTE(36, Lane.URGENT, Route::read),
   ROLL(37, Lane.URGENT, Roll::read),
   WORDS(38, Lane.URGENT, Words::read),
-  PING(39, Lane.URGENT, Ping::read);
+  PING(39, Lane.URGENT, Ping::read),
+  TREE(40, Lane.URGENT, Tree::read);
 
   private static final Map<Integer, Tag> BY_NUMBER =
       Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(Tag::number, tag -> tag));

@@ -1,0 +1,153 @@
+package kestrel.engine.trees;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import kestrel.engine.api.ParentLoss;
+import kestrel.engine.gossip.Supply;
+import kestrel.engine.gossip.VoteGossip;
+import kestrel.engine.peers.Peer;
+import kestrel.engine.peers.PeerContext;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
+import kestrel.protocol.wire.Votes;
+
+/**
+ * Finds out a parent that is dead, slow or leaves things out (N17.1), by comparing it with what
+ * comes in other ways. Peers send their own prevotes directly, so every round brings samples of
+ * what a parent should be carrying.
+ */
+final class ParentJudge {
+  /** Of a tenth of T each. */
+  private static final int SILENT_BEATS = 6;
+
+  private static final int LEAST_LATE_VOTES = 3;
+  private static final int LEAST_FETCHED_TRANSACTIONS = 16;
+
+  private record Sample(Ballot ballot, int member, long dueMillis) {}
+
+  private static final class Conduct {
+    final long sinceMillis;
+    long heardMillis;
+    int silentBeats;
+    int timely;
+    int late;
+    boolean wasLateLastRound;
+
+    Conduct(long nowMillis) {
+      this.sinceMillis = nowMillis;
+    }
+  }
+
+  private final PeerContext context;
+  private final Parents parents;
+  private final VoteGossip votes;
+  private final Supply supply;
+  private final Map<Peer, Conduct> conducts = new HashMap<>();
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  /** Each peer gives one sample in a round. */
+  private final Set<Peer> sampled = new HashSet<>();
+
+  private Position position = Position.ZERO;
+  private long countedMillis;
+
+  ParentJudge(PeerContext context, Parents parents, VoteGossip votes, Supply supply) {
+    this.context = context;
+    this.parents = parents;
+    this.votes = votes;
+    this.supply = supply;
+  }
+
+  void sample(Peer peer, Votes message) {
+    Ballot ballot = message.ballot();
+    if (conducts.isEmpty()
+        || ballot.kind() != VoteKind.PREVOTE
+        || !ballot.position().equals(position)
+        || peer.tree.isInUse()) {
+      return;
+    }
+    BitSet its = peer.membersIn(context.currentSet());
+    its.and(BitSet.valueOf(message.included()));
+    if (!its.isEmpty() && sampled.add(peer)) {
+      long dueMillis = context.now() + context.params.gossipMillis() / 5;
+      samples.add(new Sample(ballot, its.nextSetBit(0), dueMillis));
+    }
+  }
+
+  /** Time is counted in beats, so that a pause of this node's own is one at most. */
+  void beat() {
+    List<Peer> all = parents.all();
+    conducts.keySet().retainAll(all);
+    all.forEach(parent -> conducts.computeIfAbsent(parent, _ -> new Conduct(context.now())));
+    boolean isBusy = context.load.isLateNow();
+    checkSamples(isBusy);
+    boolean hasRoundEnded = !position.equals(context.consensus.position());
+    if (hasRoundEnded) {
+      position = context.consensus.position();
+      samples.clear();
+      sampled.clear();
+    }
+    for (Peer parent : all) {
+      Conduct conduct = conducts.get(parent);
+      if (conduct == null) {
+        continue;
+      }
+      conduct.silentBeats = conduct.heardMillis == parent.heardMillis ? conduct.silentBeats + 1 : 0;
+      conduct.heardMillis = parent.heardMillis;
+      if (conduct.silentBeats >= SILENT_BEATS && !isBusy) {
+        parents.drop(parent, ParentLoss.SILENT);
+      } else if (hasRoundEnded && isLateAgain(conduct)) {
+        parents.drop(parent, ParentLoss.LATE);
+      }
+    }
+    if (context.now() - countedMillis >= context.units(1)) {
+      judgeTransactions();
+    }
+  }
+
+  private void checkSamples(boolean isBusy) {
+    int asked = supply.takeAskedVotes();
+    conducts.values().forEach(conduct -> conduct.late += isBusy ? 0 : asked);
+    while (!samples.isEmpty() && samples.getFirst().dueMillis <= context.now()) {
+      Sample sample = samples.removeFirst();
+      conducts.forEach((parent, conduct) -> {
+        if (votes.hasShown(parent, sample.ballot, sample.member)) {
+          conduct.timely++;
+        } else if (!isBusy) {
+          conduct.late++;
+        }
+      });
+    }
+  }
+
+  private static boolean isLateAgain(Conduct conduct) {
+    boolean wasLate = conduct.wasLateLastRound;
+    conduct.wasLateLastRound =
+        conduct.late >= LEAST_LATE_VOTES && 2 * conduct.late > conduct.timely;
+    conduct.late = 0;
+    conduct.timely = 0;
+    return wasLate && conduct.wasLateLastRound;
+  }
+
+  /** A node that is choosy is sent less, and may fetch what its parent never had room for. */
+  private void judgeTransactions() {
+    Supply.Arrivals arrivals = supply.takeArrivals();
+    if (parents.first() instanceof Peer first
+        && conducts.get(first) instanceof Conduct conduct
+        && conduct.sinceMillis <= countedMillis - context.units(1)
+        && !context.load.limitsIntake()
+        && context.load.blocksHaveRoom()
+        && arrivals.fetched() >= LEAST_FETCHED_TRANSACTIONS
+        && 3 * arrivals.fetched() > arrivals.all()) {
+      parents.drop(first, ParentLoss.LEFT_OUT);
+    }
+    countedMillis = context.now();
+  }
+}
