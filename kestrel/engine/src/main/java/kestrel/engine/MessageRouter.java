@@ -26,6 +26,7 @@ import kestrel.engine.gossip.RollGossip;
 import kestrel.engine.gossip.Supply;
 import kestrel.engine.gossip.TransactionFetch;
 import kestrel.engine.gossip.TransactionGossip;
+import kestrel.engine.gossip.TransactionStream;
 import kestrel.engine.gossip.VoteFetch;
 import kestrel.engine.gossip.VoteGossip;
 import kestrel.engine.gossip.VoteSources;
@@ -99,6 +100,7 @@ public final class MessageRouter {
   private final ClaimGossip claims;
   private final IdleKeys idleKeys;
   private final TransactionGossip transactionGossip;
+  private final TransactionStream transactionStream;
   private final TransactionFetch transactionFetch;
   private final AdmissionQueue admission;
   final CopyProtocol copies;
@@ -125,9 +127,10 @@ public final class MessageRouter {
     this.claims = new ClaimGossip(context);
     this.idleKeys = new IdleKeys(context);
     this.transactionGossip = new TransactionGossip(context, recent, routes);
+    this.transactionStream = new TransactionStream(context, transactionGossip);
     this.admission = new AdmissionQueue(context, recent);
     this.transactionFetch =
-        new TransactionFetch(context, recent, admission, transactionGossip, supply);
+        new TransactionFetch(context, recent, admission, transactionStream, supply);
     this.sync = new Sync(context, recent);
     this.wants = new WantsBeacon(context, voteSources, sync.entrySources, transactionFetch);
     this.server = new RequestServer(context);
@@ -172,6 +175,7 @@ public final class MessageRouter {
     }
     wants.advance();
     copies.advance();
+    transactionStream.advance();
     transactionGossip.advance();
     server.advance();
     context.pauseDebtors();
@@ -326,6 +330,7 @@ public final class MessageRouter {
       RecentTransactions.Entry entry = recent.pool(transaction, context.now());
       transactionFetch.pooled(entry);
       transactionGossip.pooled(entry, local);
+      transactionStream.pooled(entry, local);
     }
   }
 
@@ -394,6 +399,7 @@ public final class MessageRouter {
 
   private void receive(Peer peer, Tree tree) {
     if (peer.tree.theirs.isQuiet() && !tree.isQuiet()) {
+      context.send(peer, beacon.current());
       votes.sendSoon();
     }
     trees.receive(peer, tree);
@@ -404,6 +410,7 @@ public final class MessageRouter {
     routes.reconsider();
     wants.reconsider();
     votes.routesChanged();
+    trees.routesChanged();
   }
 
   private void receive(Peer peer, Status status) {
@@ -491,6 +498,7 @@ public final class MessageRouter {
     voteSources.forget(peer);
     wants.reconsider();
     transactionGossip.forget(peer);
+    transactionStream.forget(peer);
     folding.forget(peer);
     claims.forget(peer);
     idleKeys.forget(peer);

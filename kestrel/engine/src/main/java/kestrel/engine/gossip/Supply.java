@@ -9,8 +9,8 @@ public final class Supply {
   private int pooled;
   private int fetched;
 
-  void askedForVotes(int count) {
-    askedVotes += count;
+  void fetchedVote() {
+    askedVotes++;
   }
 
   void pooled(boolean wasFetched) {

@@ -61,7 +61,7 @@ public final class TransactionFetch {
   final Favourites offerSources;
   private final PeerContext context;
   private final AdmissionQueue admission;
-  private final TransactionGossip outward;
+  private final TransactionStream stream;
   private final Supply supply;
   private final RecentTransactions recent;
   private final Timer timer;
@@ -76,9 +76,9 @@ public final class TransactionFetch {
       PeerContext context,
       RecentTransactions recent,
       AdmissionQueue admission,
-      TransactionGossip outward,
+      TransactionStream stream,
       Supply supply) {
-    this.outward = outward;
+    this.stream = stream;
     this.supply = supply;
     this.offerSources = new Favourites(context, 4, 3);
     this.context = context;
@@ -131,13 +131,13 @@ public final class TransactionFetch {
         if (!wasAsked) {
           entry.holders.or(holders);
           if (peer.tree.isChild()) {
-            outward.handedIn(entry);
+            stream.handedIn(entry);
           }
         }
       }
     }
     if (peer.tree.isFirstParent()) {
-      outward.passDown(news);
+      stream.passDown(news);
     }
   }
 

@@ -80,13 +80,11 @@ public final class TransactionGossip {
   private final Routes routes;
   private final Timer offerTimer;
   private final Timer pushTimer;
-  private final Timer treeTimer;
   private final Timer lateOfferTimer;
   private final Timer sweepTimer;
   private final Timer repeatTimer;
   private final SequencedSet<Entry> unoffered = new LinkedHashSet<>();
   private final SequencedSet<Entry> unpushed = new LinkedHashSet<>();
-  private final SequencedSet<Entry> forTrees = new LinkedHashSet<>();
 
   /** What fed peers have yet to be offered, in case the trees do not bring it (N17.2). */
   private final Deque<LateOffer> lateOffers = new ArrayDeque<>();
@@ -104,7 +102,6 @@ public final class TransactionGossip {
     this.recent = recent;
     this.offerTimer = context.newTimer();
     this.pushTimer = context.newTimer();
-    this.treeTimer = context.newTimer();
     this.lateOfferTimer = context.newTimer();
     this.sweepTimer = context.newTimer();
     this.repeatTimer = context.newTimer();
@@ -114,66 +111,13 @@ public final class TransactionGossip {
     entry.isForAll |= local;
     (local ? unpushed : unoffered).addLast(entry);
     pace(local ? pushTimer : offerTimer, local ? HURRIED_PUSHES : HURRIED_OFFERS);
-    entry.isRising |= local;
-    sendAlongTreesSoon(entry);
-  }
-
-  /** N17.3: a child has sent it unasked. It may have come by the mesh before. */
-  void handedIn(Entry entry) {
-    if (!entry.isRising) {
-      entry.isRising = true;
-      sendAlongTreesSoon(entry);
-    }
-  }
-
-  /**
-   * N17.3: these have just come from the first parent. A root has validated them, so children that
-   * take any priority need not wait for this node to do so again.
-   */
-  void passDown(List<Entry> news) {
-    for (Peer peer : context.treePeers()) {
-      if (peer.tree.isFirstChild() && peer.wants.takesAllFrom(0) && !peer.isCongested) {
-        send(
-            peer,
-            news.stream()
-                .filter(entry -> entry.transaction.isSmall() && !entry.holders.get(peer.seat))
-                .toList());
-      }
-    }
-  }
-
-  private void sendAlongTreesSoon(Entry entry) {
-    if (entry.standing != null
-        && (context.place.children() > 0 || (entry.isRising && !context.treePeers().isEmpty()))) {
-      forTrees.add(entry);
-      treeTimer.paced(context.params.gossipMillis() / 50);
-    }
-  }
-
-  /** Large ones are left to be offered, since ten copies of a flood would fill the node's link. */
-  private void sendAlongTrees() {
-    forTrees.removeIf(entry -> !entry.transaction.isSmall());
-    List<Entry> all = OfferOrder.of(forTrees);
-    List<Entry> rising = all.stream().filter(entry -> entry.isRising).toList();
-    List<Entry> own = rising.stream().filter(entry -> entry.isForAll).toList();
-    forTrees.clear();
-    for (Peer peer : context.treePeers()) {
-      TreeLink link = peer.tree;
-      if (link.isFirstChild()) {
-        send(peer, choose(peer, all, 0));
-      } else if (link.isUpward()) {
-        send(peer, choose(peer, link.isFirstParent() || link.isFellowRoot ? rising : own, 0));
-      }
-    }
   }
 
   /** N17.2: whether the trees will mostly have brought the peer a transaction before long. */
   private static boolean isOfferedLate(Peer peer) {
     TreeLink link = peer.tree;
-    return link.theirs.isFed()
-        && link.role != Tree.Role.ROOT
-        && !link.isParent()
-        && !link.isFirstChild();
+    return link.isFirstChild()
+        || (link.theirs.isFed() && link.role != Tree.Role.ROOT && !link.isParent());
   }
 
   private void offerLate() {
@@ -227,9 +171,6 @@ public final class TransactionGossip {
   }
 
   public void advance() {
-    if (treeTimer.fires()) {
-      sendAlongTrees();
-    }
     if (lateOfferTimer.firesAfterResting(context.params.gossipMillis() / 5)) {
       offerLate();
     }
@@ -382,7 +323,7 @@ public final class TransactionGossip {
   }
 
   /** The first of these that the peer wants and lacks, as far as its allowance goes. */
-  private List<Entry> choose(Peer peer, List<Entry> ordered, int reserve) {
+  List<Entry> choose(Peer peer, List<Entry> ordered, int reserve) {
     Recipient recipient = recipientOf(peer);
     List<Entry> chosen = new ArrayList<>();
     for (Entry entry : ordered) {
@@ -439,7 +380,7 @@ public final class TransactionGossip {
   }
 
   /** Small ones go first and apart, so that large ones cannot take the bytes that they need. */
-  private void send(Peer peer, List<Entry> entries) {
+  void send(Peer peer, List<Entry> entries) {
     sendInOrder(peer, entries.stream().filter(entry -> entry.transaction.isSmall()).toList());
     sendInOrder(peer, entries.stream().filter(entry -> !entry.transaction.isSmall()).toList());
   }

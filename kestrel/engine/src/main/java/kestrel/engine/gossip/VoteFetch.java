@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
@@ -145,8 +146,12 @@ public final class VoteFetch {
     claim.shown.or(have);
     claim.settled.or(included);
     // Nobody else is asked while these are checked. A forger pays with its connection.
+    boolean isAwaited = !news.isEmpty() && context.place.parents() > 0 && isAwaited(ballot);
     for (Vote vote : news) {
       int member = context.currentSet().indexOf(vote.voter());
+      if (isAwaited && peer.isVetted() && peer.equals(search.asked[member])) {
+        supply.fetchedVote();
+      }
       search.asked[member] = null;
       search.sinceMillis[member] = context.now();
     }
@@ -184,14 +189,6 @@ public final class VoteFetch {
     // Votes of a round that this node has left are in no hurry, and are relayed in none.
     boolean isPast = stage.position.round() < consensus.position().round();
     int leisure = isPast ? 6 : 1;
-    boolean isAwaited =
-        stage.isVetted
-            && stage.position.equals(consensus.position())
-            && held.entrySet().stream()
-                    .filter(each -> each.getKey().kind() == stage.kind)
-                    .mapToInt(each -> each.getValue().cardinality())
-                    .sum()
-                < context.currentSet().threshold();
     for (Peer peer : peers) {
       BitSet asking = new BitSet();
       requireNonNull(search.claims.get(peer))
@@ -211,7 +208,6 @@ public final class VoteFetch {
       if (!asking.isEmpty()) {
         MemberMask members = MemberMask.of(asking, context.currentSet().size());
         context.send(peer, new WantVotes(stage.position, stage.kind, members));
-        supply.askedForVotes(isAwaited ? asking.cardinality() : 0);
       }
     }
   }
@@ -234,6 +230,15 @@ public final class VoteFetch {
     search.asked[member] = peer;
     search.sinceMillis[member] = context.now();
     return true;
+  }
+
+  private boolean isAwaited(Ballot ballot) {
+    return !consensus.position().isAfter(ballot.position())
+        && consensus.heldVotes(ballot.position().round()).stream()
+                .filter(held -> held.ballot().kind() == ballot.kind())
+                .mapToInt(TargetVotes::size)
+                .sum()
+            < context.currentSet().threshold();
   }
 
   private boolean isWorthAsking(Position at) {

@@ -37,16 +37,17 @@ public final class VoteGossip {
   private static final long MAX_TREE_MILLIS = 10;
 
   /**
-   * For one peer and ballot: the votes that it has or has been sent, those that it was shown, and
-   * those that it has handed in for the trees.
+   * For one peer and ballot: the votes that it has or has been sent, and those that it was shown.
    */
-  private record Known(BitSet has, BitSet shown, BitSet handedIn) {}
+  private record Known(BitSet has, BitSet shown) {}
 
   private enum Occasion {
     /** Only signatures that the peer is waiting for. */
     PUSH,
-    /** The same, but only along the trees, and so more often (N17). */
-    TREES,
+    /** The same, but only up and across the trees, and so more often (N17). */
+    RISE,
+    /** The same for children, now that a quorum is held. They have no use for less. */
+    QUORUM,
     /** Also the other wanted ones, and news of those that it does not want. */
     SUMMARY,
     /** All that is held is shown again, in case the peer has dropped it (F10). */
@@ -61,16 +62,22 @@ public final class VoteGossip {
   private final GatheredRound gathered;
   private final Timer pushTimer;
   private final Timer treeTimer;
+  private final Timer quorumTimer;
   private final Timer summaryTimer;
   private final Timer repeatTimer;
   private final Map<Peer, Map<Ballot, Known>> known = new LinkedHashMap<>();
   private final Map<Ballot, BitSet> own = new HashMap<>();
+
+  /** The votes that enter the trees at this node, checked or not. Only held ones are sent. */
+  private final Map<Ballot, BitSet> handedIn = new HashMap<>();
 
   /** The members whose keys were proved by peers that ask this node to relay (N13.1). */
   private final BitSet asking = new BitSet();
 
   private Position position = Position.ZERO;
   private long movedMillis;
+  private long pushes;
+  private boolean hasNewOwn;
   private long repeatMillis;
 
   public VoteGossip(PeerContext context, GatheredRound gathered) {
@@ -79,6 +86,7 @@ public final class VoteGossip {
     this.consensus = context.consensus;
     this.pushTimer = context.newTimer();
     this.treeTimer = context.newTimer();
+    this.quorumTimer = context.newTimer();
     this.summaryTimer = context.newTimer();
     this.repeatTimer = context.newTimer();
   }
@@ -91,21 +99,28 @@ public final class VoteGossip {
       theirs.has.or(BitSet.valueOf(message.have()));
       theirs.has.or(included);
       if (!context.treePeers().isEmpty() && !included.isEmpty()) {
-        noteHandedIn(peer, theirs, included);
+        noteHandedIn(peer, message.ballot(), included);
       }
     }
   }
 
   /** N17.2 and N17.3: the votes that may have no other way into the trees. */
-  private void noteHandedIn(Peer peer, Known theirs, BitSet included) {
+  private void noteHandedIn(Peer peer, Ballot ballot, BitSet included) {
     if (!peer.tree.isChild() && !peer.route.asks()) {
       if (context.place.role() == Tree.Role.LEAF || peer.tree.theirs.isFed()) {
         return;
       }
       included.and(peer.membersIn(context.currentSet()));
     }
-    theirs.handedIn.or(included);
-    sendAlongTreesSoon();
+    handedIn.computeIfAbsent(ballot, _ -> new BitSet()).or(included);
+    if (consensus.heldVotes(ballot.position().round()).stream()
+        .anyMatch(held -> held.ballot().equals(ballot) && held.members().intersects(included))) {
+      sendAlongTreesSoon();
+    }
+  }
+
+  private boolean isHandedIn(Ballot ballot, int member) {
+    return handedIn.getOrDefault(ballot, NONE).get(member);
   }
 
   /** Whether the peer is known to have this member's vote, or a quorum of its like. */
@@ -137,7 +152,10 @@ public final class VoteGossip {
     int member = context.currentSet().indexOf(vote.voter());
     if (member >= 0 && (isOwn || asking.get(member))) {
       own.computeIfAbsent(vote.ballot(), _ -> new BitSet()).set(member);
+      hasNewOwn = true;
       pushTimer.now();
+    } else if (member >= 0 && isHandedIn(vote.ballot(), member)) {
+      sendAlongTreesSoon();
     }
     sendSoon();
   }
@@ -154,7 +172,6 @@ public final class VoteGossip {
     long periodMillis = context.params.gossipMillis();
     pushTimer.paced(context.load.stretch(Math.min(periodMillis / 25, MAX_PUSH_MILLIS)));
     summaryTimer.after(context.load.stretch(periodMillis * 2 / 5));
-    sendAlongTreesSoon();
   }
 
   private void sendAlongTreesSoon() {
@@ -172,7 +189,7 @@ public final class VoteGossip {
         if (held.ballot().equals(ballot)
             && held.size() >= threshold
             && held.size() - good.size() < threshold) {
-          treeTimer.now();
+          quorumTimer.now();
         }
       }
     }
@@ -180,6 +197,9 @@ public final class VoteGossip {
 
   public void forget(Peer peer) {
     known.remove(peer);
+    handedIn
+        .keySet()
+        .removeIf(ballot -> known.values().stream().noneMatch(each -> each.containsKey(ballot)));
   }
 
   public void advance() {
@@ -189,6 +209,7 @@ public final class VoteGossip {
       Predicate<Ballot> isOver = ballot -> last.isAfter(ballot.position());
       known.values().forEach(ballots -> ballots.keySet().removeIf(isOver));
       own.keySet().removeIf(isOver);
+      handedIn.keySet().removeIf(isOver);
       routesChanged();
       movedMillis = context.now();
       repeatMillis = context.now() + context.units(PeerContext.RETRY_UNITS);
@@ -212,7 +233,10 @@ public final class VoteGossip {
       sendHeldVotes(Occasion.PUSH);
     }
     if (treeTimer.fires()) {
-      sendHeldVotes(Occasion.TREES);
+      sendHeldVotes(Occasion.RISE);
+    }
+    if (quorumTimer.fires()) {
+      sendHeldVotes(Occasion.QUORUM);
     }
   }
 
@@ -224,9 +248,9 @@ public final class VoteGossip {
     if (gathered.position() instanceof Position far) {
       held.addAll(consensus.heldVotes(far.round()));
     }
-    List<BitSet> rising = held.stream().map(votes -> handedIn(votes.ballot())).toList();
+    List<BitSet> rising = held.stream().map(votes -> rising(votes.ballot())).toList();
     int strangers = 0;
-    for (Peer peer : occasion == Occasion.TREES ? context.treePeers() : context.peers()) {
+    for (Peer peer : audienceOf(occasion)) {
       Position theirs = peer.status().position();
       if (!peer.relays() || theirs.setId() != position.setId()) {
         continue;
@@ -245,22 +269,34 @@ public final class VoteGossip {
     }
   }
 
-  /** With the node's own. */
-  private BitSet handedIn(Ballot ballot) {
-    BitSet all = (BitSet) own.getOrDefault(ballot, NONE).clone();
-    if (!context.treePeers().isEmpty()) {
-      for (Map<Ballot, Known> ballots : known.values()) {
-        if (ballots.get(ballot) instanceof Known theirs) {
-          all.or(theirs.handedIn);
-        }
+  private List<Peer> audienceOf(Occasion occasion) {
+    return switch (occasion) {
+      case RISE -> context.treePeers().stream().filter(peer -> peer.tree.isUpward()).toList();
+      case QUORUM -> context.treePeers().stream().filter(peer -> peer.tree.isChild()).toList();
+      case PUSH -> {
+        // A child has the same from its first parent, unless that is slow.
+        boolean isForAll = ++pushes % 2 == 0 || hasNewOwn;
+        hasNewOwn = false;
+        yield isForAll
+            ? context.peers()
+            : context.peers().stream()
+                .filter(peer -> peer.tree.gives != Tree.Portion.VOTES)
+                .toList();
       }
-    }
+      case SUMMARY, REPEAT -> context.peers();
+    };
+  }
+
+  /** With the node's own. */
+  private BitSet rising(Ballot ballot) {
+    BitSet all = (BitSet) own.getOrDefault(ballot, NONE).clone();
+    all.or(handedIn.getOrDefault(ballot, NONE));
     return all;
   }
 
   /** N17.2: prevotes are enough for a quiet peer to judge its parents by, and to hear a twin. */
   private BitSet ownFor(Peer peer, Ballot ballot) {
-    return peer.tree.theirs.isQuiet() && ballot.kind() != VoteKind.PREVOTE
+    return peer.tree.theirs.isQuiet() && context.place.isFed() && ballot.kind() != VoteKind.PREVOTE
         ? NONE
         : own.getOrDefault(ballot, NONE);
   }
@@ -270,7 +306,7 @@ public final class VoteGossip {
     boolean isQuiet = peer.tree.theirs.isQuiet();
     if (wanted.isEmpty()
         && urgent.isEmpty()
-        && (isQuiet || occasion == Occasion.PUSH || occasion == Occasion.TREES)) {
+        && (isQuiet || (occasion != Occasion.SUMMARY && occasion != Occasion.REPEAT))) {
       return;
     }
     Known theirs = knownTo(peer, held.ballot());
@@ -285,7 +321,7 @@ public final class VoteGossip {
     lacks.andNot(theirs.shown);
     boolean isDue =
         switch (occasion) {
-          case PUSH, TREES ->
+          case PUSH, RISE, QUORUM ->
               due.intersects(urgent) || (!due.isEmpty() && isWaiting(peer, held, theirs));
           case SUMMARY ->
               !due.isEmpty() || (!isQuiet && !lacks.isEmpty() && !mayShowLater(peer, held));
@@ -339,6 +375,6 @@ public final class VoteGossip {
   private Known knownTo(Peer peer, Ballot ballot) {
     return known
         .computeIfAbsent(peer, _ -> new HashMap<>())
-        .computeIfAbsent(ballot, _ -> new Known(new BitSet(), new BitSet(), new BitSet()));
+        .computeIfAbsent(ballot, _ -> new Known(new BitSet(), new BitSet()));
   }
 }

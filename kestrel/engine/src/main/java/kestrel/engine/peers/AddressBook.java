@@ -45,7 +45,7 @@ public final class AddressBook {
      */
     int wants;
 
-    /** Whether the last dial was made because a root was said to be there (N17). */
+    /** Whether the last dial was made in search of a root or a hub (N17). */
     boolean isForTrees;
 
     /** Why the last dial did not give a peer that is still there. */

@@ -65,7 +65,15 @@ final class Dialler {
     }
   }
 
-  void dialRoot(Address address) {
+  void dialAnyMember() {
+    List<AddressBook.Entry> choices = unconnected();
+    choices.removeIf(entry -> entry.validator == null || entry.nextDialMillis > context.now());
+    if (!choices.isEmpty()) {
+      dialForTrees(context.pick(choices).address);
+    }
+  }
+
+  void dialForTrees(Address address) {
     AddressBook.Entry entry = book.entryOf(address);
     if (book.pins.mayDial(entry) && !dialling.containsKey(address) && !leadsHere(entry)) {
       dial(entry, connected());

@@ -207,7 +207,7 @@ public final class Peer {
   }
 
   /** The first key that it has proved of this set. */
-  @Nullable Key keyIn(ValidatorSet set) {
+  public @Nullable Key keyIn(ValidatorSet set) {
     for (Key key : provedKeys) {
       if (set.contains(key)) {
         return key;

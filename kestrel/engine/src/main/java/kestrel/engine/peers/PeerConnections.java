@@ -125,8 +125,13 @@ public final class PeerConnections {
         && address.isDiallable()
         && (book.knows(text) || namer.account.afford(Budget.ADDRESSES, 1))) {
       book.hear(text, null, null, namer.origin.isPrivate());
-      dialler.dialRoot(address);
+      dialler.dialForTrees(address);
     }
+  }
+
+  /** N17: it may turn out to be a near hub. */
+  public void dialAnyMember() {
+    dialler.dialAnyMember();
   }
 
   /** N5 and N5.1 keep some addresses from some peers. */

@@ -96,7 +96,7 @@ public final class PeerContext {
     return nowMillis;
   }
 
-  long slot() {
+  public long slot() {
     return consensus.clock().slot();
   }
 

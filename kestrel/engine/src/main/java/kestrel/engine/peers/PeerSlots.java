@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerSlots {
   private static final int TURN_UNITS = 5;
 
-  /** Of a root, for callers: the other roots, its children, and some that come to ask. */
+  /** For callers: other roots, children, and some that come to ask. */
   private static final int MEMBERS_TREE_PLACES = 64;
 
   private static final int OTHERS_TREE_PLACES = 8;
@@ -89,7 +89,7 @@ final class PeerSlots {
     return fits ? Peer.Standing.ORDINARY : Peer.Standing.LEAVING;
   }
 
-  /** N17: whether this is a root, with room to hear what a caller wants of it. */
+  /** N17: whether this is a root or a hub, with room to hear what a caller wants of it. */
   boolean hasTreePlace(Peer newcomer) {
     boolean isMember = newcomer.isMemberOf(context.currentSet());
     long taken =
@@ -97,7 +97,7 @@ final class PeerSlots {
             .filter(peer -> peer.standing == Peer.Standing.FOR_TREES && !peer.wasDialled())
             .filter(peer -> peer.isMemberOf(context.currentSet()) == isMember)
             .count();
-    return context.place.role() == Tree.Role.ROOT
+    return context.place.role() != Tree.Role.LEAF
         && !newcomer.wasDialled()
         && newcomer.understands(Feature.TREES)
         && !isUnwelcome(newcomer)

@@ -10,6 +10,9 @@ public final class Pings {
 
   private static final int PERIOD_UNITS = 2;
 
+  /** A fed node seldom has a choice of whom to ask (N17). */
+  private static final int FED_PERIOD_UNITS = 8;
+
   private final PeerContext context;
   private final Timer timer;
 
@@ -28,7 +31,7 @@ public final class Pings {
 
   public void advance() {
     if (timer.fires()) {
-      timer.after(context.units(PERIOD_UNITS));
+      timer.after(context.units(context.leansOnTrees() ? FED_PERIOD_UNITS : PERIOD_UNITS));
       context.peers().forEach(this::ping);
     }
   }

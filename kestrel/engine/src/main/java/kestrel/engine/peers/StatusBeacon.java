@@ -13,6 +13,9 @@ public final class StatusBeacon {
   private final Timer timer;
   private Status sent;
 
+  /** When quiet peers are next told (N17.2). */
+  private long forAllMillis = Long.MIN_VALUE;
+
   public StatusBeacon(PeerContext context) {
     this.context = context;
     this.timer = context.newTimer();
@@ -39,12 +42,22 @@ public final class StatusBeacon {
       schedule(status);
     }
     if (timer.fires()) {
+      boolean isForAll =
+          status.position().setId() != sent.position().setId()
+              || status.followsVotes() != sent.followsVotes()
+              || context.now() >= forAllMillis;
+      if (isForAll) {
+        forAllMillis = context.now() + context.units(1);
+      }
       sent = status;
       Status timed = current();
       for (Peer peer : context.connections.values()) {
-        context.send(peer, timed);
+        if (isForAll || !peer.tree.theirs.isQuiet()) {
+          context.send(peer, timed);
+        }
       }
-      timer.after(context.units(1));
+      boolean isAnyQuiet = context.peers().stream().anyMatch(peer -> peer.tree.theirs.isQuiet());
+      timer.at(isAnyQuiet ? forAllMillis : context.now() + context.units(1));
     }
   }
 

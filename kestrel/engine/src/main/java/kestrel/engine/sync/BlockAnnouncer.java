@@ -56,7 +56,8 @@ public final class BlockAnnouncer {
     Listing listing = body == null ? null : list(header, body);
     List<Peer> unaware = new ArrayList<>(context.peers());
     unaware.removeIf(peer -> peer.knownBlocks.contains(header.hash()));
-    int unasked = unaware.size() == context.peers().size() ? FIRST_READERS : 0;
+    boolean isFirst = unaware.size() == context.peers().size();
+    int unasked = isFirst ? FIRST_READERS : 0;
     Collections.shuffle(unaware, context.random);
     // A root or a hub has more to pass it on to, and more time (N17).
     unaware.sort(Comparator.comparing((Peer peer) -> peer.tree.role).reversed());
@@ -64,8 +65,11 @@ public final class BlockAnnouncer {
       boolean reads =
           !peer.isCongested
               && (peer.wants.entries() || (peer.isMemberOf(context.currentSet()) && unasked-- > 0));
-      context.send(
-          peer, reads && listing != null ? withEntries(peer, listing) : new Announce(header, null));
+      if (reads && listing != null) {
+        context.send(peer, withEntries(peer, listing));
+      } else if (reads || isFirst || !peer.tree.theirs.isQuiet()) {
+        context.send(peer, new Announce(header, null));
+      }
     }
   }
 
@@ -95,12 +99,16 @@ public final class BlockAnnouncer {
     return listing;
   }
 
-  /** A near peer gets only short ids, since it can ask for what it lacks at little cost. */
+  /**
+   * A near peer gets only short ids, since it can ask for what it lacks at little cost. But what a
+   * child lacks is known.
+   */
   private static Announce withEntries(Peer peer, Listing listing) {
     listing.readers.add(peer.id);
     List<Announce.Entry> entries = new ArrayList<>(listing.ids);
     long spare = MAX_WHOLE_BYTES;
-    for (Fresh each : peer.isNear() ? List.<Fresh>of() : listing.fresh) {
+    for (Fresh each :
+        peer.isNear() && !peer.tree.isFirstChild() ? List.<Fresh>of() : listing.fresh) {
       if (!each.holders.get(peer.seat) && each.whole.encodedLength() <= spare) {
         spare -= each.whole.encodedLength();
         entries.set(each.index, each.whole);

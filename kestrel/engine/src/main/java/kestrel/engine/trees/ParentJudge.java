@@ -58,6 +58,9 @@ final class ParentJudge {
   private Position position = Position.ZERO;
   private long countedMillis;
 
+  /** When the mesh last ran beside the trees, and so may have been first by chance. */
+  private long unfedMillis;
+
   ParentJudge(PeerContext context, Parents parents, VoteGossip votes, Supply supply) {
     this.context = context;
     this.parents = parents;
@@ -69,7 +72,7 @@ final class ParentJudge {
     Ballot ballot = message.ballot();
     if (conducts.isEmpty()
         || ballot.kind() != VoteKind.PREVOTE
-        || !ballot.position().equals(position)
+        || position.isAfter(ballot.position())
         || peer.tree.isInUse()) {
       return;
     }
@@ -86,6 +89,7 @@ final class ParentJudge {
     List<Peer> all = parents.all();
     conducts.keySet().retainAll(all);
     all.forEach(parent -> conducts.computeIfAbsent(parent, _ -> new Conduct(context.now())));
+    unfedMillis = context.place.isFed() ? unfedMillis : context.now();
     boolean isBusy = context.load.isLateNow();
     checkSamples(isBusy);
     boolean hasRoundEnded = !position.equals(context.consensus.position());
@@ -117,6 +121,9 @@ final class ParentJudge {
     conducts.values().forEach(conduct -> conduct.late += isBusy ? 0 : asked);
     while (!samples.isEmpty() && samples.getFirst().dueMillis <= context.now()) {
       Sample sample = samples.removeFirst();
+      if (!isHeld(sample)) {
+        continue;
+      }
       conducts.forEach((parent, conduct) -> {
         if (votes.hasShown(parent, sample.ballot, sample.member)) {
           conduct.timely++;
@@ -127,7 +134,15 @@ final class ParentJudge {
     }
   }
 
+  private boolean isHeld(Sample sample) {
+    return context.consensus.heldVotes(sample.ballot.position().round()).stream()
+        .anyMatch(held -> held.ballot().equals(sample.ballot) && held.has(sample.member));
+  }
+
   private static boolean isLateAgain(Conduct conduct) {
+    if (conduct.late + conduct.timely == 0) {
+      return false;
+    }
     boolean wasLate = conduct.wasLateLastRound;
     conduct.wasLateLastRound =
         conduct.late >= LEAST_LATE_VOTES && 2 * conduct.late > conduct.timely;
@@ -141,7 +156,7 @@ final class ParentJudge {
     Supply.Arrivals arrivals = supply.takeArrivals();
     if (parents.first() instanceof Peer first
         && conducts.get(first) instanceof Conduct conduct
-        && conduct.sinceMillis <= countedMillis - context.units(1)
+        && Math.max(conduct.sinceMillis, unfedMillis) <= countedMillis - context.units(1)
         && !context.load.limitsIntake()
         && context.load.blocksHaveRoom()
         && arrivals.fetched() >= LEAST_FETCHED_TRANSACTIONS

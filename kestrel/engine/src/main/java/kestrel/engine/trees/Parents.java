@@ -21,7 +21,7 @@ final class Parents {
 
   private final PeerContext context;
 
-  /** By identity, so that reconnecting renews nothing. */
+  /** By the member's key, so that reconnecting renews nothing. */
   private final Map<Key, Long> shunnedUntilMillis = new BoundedMap<>(256);
 
   /** For the peers that have yet to give what is asked of them. */
@@ -118,7 +118,9 @@ final class Parents {
           case GONE, WITHDREW -> REFUSED_UNITS;
           case SILENT, LATE, LEFT_OUT -> FAILED_UNITS;
         };
-    shunnedUntilMillis.put(peer.identity(), context.now() + context.units(units));
+    if (peer.keyIn(context.currentSet()) instanceof Key key) {
+      shunnedUntilMillis.put(key, context.now() + context.units(units));
+    }
   }
 
   private void askOne(Portion share, Role preferred, boolean insists) {
@@ -143,9 +145,17 @@ final class Parents {
                 && !peer.tree.takes.covers(share)
                 && peer.tree.theirs.room().covers(share)
                 && peer.isNear()
-                && shunnedUntilMillis.getOrDefault(peer.identity(), Long.MIN_VALUE)
-                    <= context.now())
+                && isEligible(peer))
         .toList();
+  }
+
+  /** The two nodes of a pair have one key, and may well have one fate. */
+  private boolean isEligible(Peer peer) {
+    return peer.keyIn(context.currentSet()) instanceof Key key
+        && shunnedUntilMillis.getOrDefault(key, Long.MIN_VALUE) <= context.now()
+        && context.peers().stream()
+            .noneMatch(other ->
+                other.tree.takes != Portion.NOTHING && !other.equals(peer) && other.hasProved(key));
   }
 
   private @Nullable Peer asked(Portion share) {

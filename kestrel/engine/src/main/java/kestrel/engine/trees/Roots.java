@@ -58,8 +58,12 @@ final class Roots {
   /** Asked once in each U. */
   boolean areTooFew(boolean isHub) {
     return known(false).size() < Tree.MAX_ROOTS
-        && known(true).size() < (isHub ? LEAST_NEAR_ROOTS : NEAR_ROOTS)
+        && known(true).size() < (isHub || hasAnyRoom() ? LEAST_NEAR_ROOTS : NEAR_ROOTS)
         && context.random.nextLong(ODDS * (1 + context.load.waitMicros() / 1000)) == 0;
+  }
+
+  private boolean hasAnyRoom() {
+    return !listed(true, root -> root.room() == Portion.ALL).isEmpty();
   }
 
   boolean areEnoughWithoutThisOne() {

@@ -25,6 +25,7 @@ import kestrel.protocol.wire.Votes;
 public final class Trees {
   private static final int WITNESSES = 3;
   private static final int WITNESS_UNITS = 4;
+  private static final int LOOK_UNITS = 4;
 
   /** After a parent is lost, since others may have gone with it. */
   private static final int WARY_UNITS = 2;
@@ -83,6 +84,10 @@ public final class Trees {
       peer.tree.theirs = tree;
       reviewSoon();
     }
+  }
+
+  public void routesChanged() {
+    reviewSoon();
   }
 
   public void heard(Peer peer, Votes votes) {
@@ -172,11 +177,22 @@ public final class Trees {
       }
     } else if (fitness.hasTimeToSpare()) {
       if (parents.lacks(Portion.ALL, true)) {
-        roots.dialNear(Portion.ALL);
+        // Leaves cannot know what room there is, but any root does.
+        roots.dialNear(units % LOOK_UNITS == 0 ? Portion.NOTHING : Portion.ALL);
       } else if (parents.lacks(Portion.VOTES, true)) {
         roots.dialNear(Portion.VOTES);
       }
     }
+    boolean isShort =
+        parents.lacks(Portion.ALL, false)
+            || (units % 2 == 0 && parents.lacks(Portion.VOTES, false));
+    if (isShort && !isRoot && context.place.role() == Role.LEAF && areTreesAbout()) {
+      roster.dialAnyMember();
+    }
+  }
+
+  private boolean areTreesAbout() {
+    return context.peers().stream().anyMatch(peer -> peer.tree.role == Role.HUB);
   }
 
   /** Returns whether any link has changed. */
@@ -262,7 +278,7 @@ public final class Trees {
         new Tree(
             stands ? Role.HUB : place.role(),
             place.isFed(),
-            context.leansOnTrees() && !link.isWitness && !link.isInUse(),
+            context.leansOnTrees() && !link.isWitness && !link.isInUse() && !peer.route.asks(),
             children.roomFor(peer),
             link.takes,
             link.gives,
