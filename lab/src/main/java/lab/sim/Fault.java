@@ -28,6 +28,8 @@ enum Fault {
   LONG_SPELLS,
   OUTAGES,
   ELECTIONS,
+  /** Alone in a run's list, it leaves the other faults to be drawn. It is never drawn itself. */
+  TREES,
 
   // These give a role to at most f members.
   DEATHS,

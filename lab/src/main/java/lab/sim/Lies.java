@@ -46,6 +46,7 @@ import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.Tag;
 import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Votes;
 import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
@@ -148,8 +149,23 @@ final class Lies {
       case Wants _ -> habit("wants", 2) == 0 ? Wants.NOTHING : Wants.EVERYTHING;
       case WantVotes want -> new WantVotes(want.position(), want.kind(), MemberMask.EVERYBODY);
       case WantEntries _ -> new WantEntries(dice.hash());
+      case Tree tree -> twist(tree);
       default -> message;
     };
+  }
+
+  /** It poses as a root or a hub with room for all, and says that it gives what it never sends. */
+  private Tree twist(Tree tree) {
+    return new Tree(
+        habit("role", 2) == 0 ? Tree.Role.ROOT : Tree.Role.HUB,
+        dice.percent(50),
+        dice.percent(50),
+        Tree.Portion.ALL,
+        habit("takes", 2) == 0 ? tree.takes() : Tree.Portion.ALL,
+        Tree.Portion.ALL,
+        habit("roots", 2) == 0
+            ? tree.roots()
+            : List.of(new Tree.Root("nowhere" + dice.nextInt(999) + ":1", true, Tree.Portion.ALL)));
   }
 
   private Status twist(Status status) {

@@ -36,6 +36,10 @@ record Scenario(
   private static final List<Fault> LIARS =
       List.of(Fault.MANY_HOPS, Fault.STRANGERS, Fault.TRAITORS);
 
+  /** Those that decide who is connected to whom, or how many there are. */
+  private static final List<Fault> LAYOUTS =
+      List.of(Fault.MANY_HOPS, Fault.FEW_PLACES, Fault.ELECTIONS);
+
   /** The last machines of a run that has them. */
   static final int SENTRIES = 3;
 
@@ -128,12 +132,16 @@ record Scenario(
 
   /** Whether nothing is wrong but that some peers lie. */
   boolean hasOnlyLiars() {
-    return (has(Fault.STRANGERS) || has(Fault.TRAITORS)) && LIARS.containsAll(faults);
+    return (has(Fault.STRANGERS) || has(Fault.TRAITORS)) && LIARS.containsAll(besidesTrees());
+  }
+
+  private List<Fault> besidesTrees() {
+    return faults.stream().filter(fault -> fault != Fault.TREES).toList();
   }
 
   /** Whether nothing is wrong but that a key runs twice. */
   boolean hasOnlyTwins() {
-    return has(Fault.TWINS) && List.of(Fault.TWINS, Fault.MANY_HOPS).containsAll(faults);
+    return has(Fault.TWINS) && List.of(Fault.TWINS, Fault.MANY_HOPS).containsAll(besidesTrees());
   }
 
   boolean hasWrongClocks() {
@@ -143,7 +151,8 @@ record Scenario(
   /** Whether nothing is wrong but the clocks, and perhaps that some members lie. */
   boolean hasOnlyWrongClocks() {
     return hasWrongClocks()
-        && faults.stream().allMatch(fault -> CLOCKS.contains(fault) || fault == Fault.TRAITORS);
+        && besidesTrees().stream()
+            .allMatch(fault -> CLOCKS.contains(fault) || fault == Fault.TRAITORS);
   }
 
   /**
@@ -152,6 +161,13 @@ record Scenario(
    */
   static Scenario draw(Dice dice, List<Fault> only, List<Fault> without) {
     List<Fault> drawn = only.isEmpty() ? someFaults(dice) : only;
+    if (only.equals(List.of(Fault.TREES))) {
+      drawn =
+          Stream.concat(
+                  someFaults(dice).stream().filter(fault -> !LAYOUTS.contains(fault)),
+                  only.stream())
+              .toList();
+    }
     return draw(dice, drawn.stream().filter(fault -> !without.contains(fault)).toList());
   }
 
@@ -175,7 +191,8 @@ record Scenario(
     }
     int percent = dice.oneOf(15, 30, 50, 50);
     return Arrays.stream(Fault.values())
-        .filter(fault -> fault != Fault.SENTRIES && dice.percent(fault.percent(percent)))
+        .filter(fault ->
+            fault != Fault.SENTRIES && fault != Fault.TREES && dice.percent(fault.percent(percent)))
         .toList();
   }
 
@@ -189,6 +206,9 @@ record Scenario(
   }
 
   static Scenario draw(Dice dice, List<Fault> faults) {
+    if (faults.contains(Fault.TREES)) {
+      return withTrees(dice, faults);
+    }
     boolean elects = faults.contains(Fault.ELECTIONS);
     // Members keep places for one another, so places are shortest where members are fewest.
     int smallestSet =
@@ -225,6 +245,25 @@ record Scenario(
         isCramped ? 4 : 25,
         isCramped ? 1 : 10,
         isCramped || (!isSparse && dice.percent(80)),
+        dice.percent(10));
+  }
+
+  /** N17: so many members and so few places that no node has a quorum among its peers. */
+  private static Scenario withTrees(Dice dice, List<Fault> faults) {
+    int smallestSet = dice.oneOf(16, 19, 22);
+    int changeEvery = dice.oneOf(0, 0, 20);
+    int validators = smallestSet + (changeEvery == 0 ? 0 : dice.nextInt(3));
+    return new Scenario(
+        ChainParams.preset(4000, dice.oneOf(1200, 3000, 6000)),
+        roles(dice, faults, validators, (smallestSet - 1) / 3),
+        validators,
+        smallestSet,
+        changeEvery,
+        (int) dice.between(50, 100),
+        faults,
+        6,
+        2,
+        true,
         dice.percent(10));
   }
 

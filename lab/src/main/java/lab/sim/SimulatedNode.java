@@ -120,6 +120,7 @@ final class SimulatedNode {
         machine.signer == null
             ? new Engine(start, settings(), random)
             : new Engine(start, settings(), random, RemoteKeys.forNode(machine.identity));
+    engine.consensus().explainTo(new TreeCounts(world, machine));
     this.highSlot = new HighSlotFile(machine.log);
     engine.restore(highSlot.read());
     chain.unfinalized().forEach(block -> engine.restore(block.header(), block.body() != null));

@@ -228,7 +228,9 @@ final class Wires {
   }
 
   long latencyMillis() {
-    long millis = world.dice.between(1, world.params.gossipMillis() / 10 + jitterMillis);
+    // Trees join only near peers (N16).
+    long calmMillis = world.scenario.has(Fault.TREES) ? 12 : world.params.gossipMillis() / 10;
+    long millis = world.dice.between(1, calmMillis + jitterMillis);
     while (lossPercent > 0 && world.dice.percent(lossPercent)) {
       millis = 2 * millis + 200;
     }

@@ -1,9 +1,7 @@
 package kestrel.engine.trees;
 
-import java.util.BitSet;
 import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.vote.Position;
-import kestrel.protocol.vote.VoteKind;
 
 /**
  * Whether the node is fit to carry for others, and whether rounds move well enough for it to be
@@ -52,9 +50,8 @@ final class Fitness {
   /** Trees that stall a round are not relied on for a while, which doubles if they do it again. */
   void watchRounds() {
     if (!position.equals(context.consensus.position())) {
-      boolean isNewSet = position.setId() != context.consensus.position().setId();
       position = context.consensus.position();
-      movedMillis = isNewSet || holdsLastRound() ? context.now() : movedMillis;
+      movedMillis = context.now();
     }
     if (context.place.isFed() && !isMoving() && context.now() >= pausedUntilMillis) {
       boolean isAgain = context.now() - pausedUntilMillis < context.units(LEAST_PAUSE_UNITS);
@@ -65,15 +62,6 @@ final class Fitness {
 
   boolean doRoundsMove() {
     return isMoving() && context.now() >= pausedUntilMillis;
-  }
-
-  /** A node that is kept from the votes moves on too, by the justifications that it fetches. */
-  private boolean holdsLastRound() {
-    BitSet voters = new BitSet();
-    context.consensus.heldVotes(position.round() - 1).stream()
-        .filter(held -> held.ballot().kind().stage() == VoteKind.PREVOTE)
-        .forEach(held -> voters.or(held.members()));
-    return voters.cardinality() >= context.currentSet().threshold();
   }
 
   private boolean isMoving() {
