@@ -7,7 +7,7 @@ import { featuresIn, withFeatures } from "../src/network/features.js";
 test("a greeting has the features that its ending names, and unknown bits are ignored", () => {
   const of = (client: string) => featuresIn(Buffer.from(client));
   assert.deepEqual(of("kestrel/0.2.0 +7"), []);
-  assert.deepEqual(of("other +fffffffffffffff8"), ["rolls", "accounts", "words", "pings"]);
+  assert.deepEqual(of("other +fffffffffffffff8"), ["rolls", "accounts", "words", "pings", "trees"]);
   assert.equal(
     parseInt(String(withFeatures("ordo")).split("+")[1], 16) & 7,
     7,

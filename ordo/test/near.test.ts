@@ -32,7 +32,7 @@ function peerAt(roundTripMillis?: number, dialled: string | null = "dialled") {
 
 function start() {
   const peers = Object.assign(new EventEmitter(), { connected: new Set<Peer>() });
-  const pool = { find() {}, entries: new Map(), arrivals: { hasten() {} } };
+  const pool = { on() {}, find() {}, entries: new Map(), arrivals: { hasten() {} } };
   const consensus = { slots, slot: 1, clock: { timerUnit: 0 } };
   const parts = { consensus, pool, relays: true, tree: { get: () => true } };
   const node = Object.assign(new EventEmitter(), parts) as never;

@@ -23,9 +23,11 @@ export function dialler(genesis: Header, member?: KeyPair, { asks = true } = {})
     const socket = connect({ ...options, ...parseAddress(target.address)! });
     await once(socket, "secureConnect");
     const heard: Message[] = [];
+    const listeners: ((message: Message) => unknown)[] = [];
     let confirms = (_: Hash) => false;
     const peer: Peer = new Peer(socket, "", target.address, (_, message) => {
       heard.push(message);
+      for (const listener of listeners) listener(message);
       const hashes =
         message.type === "keepFor" ? message.transactions.map(hashOf).filter(confirms) : [];
       if (hashes.length > 0) peer.send({ type: "kept", hashes });
@@ -66,7 +68,7 @@ export function dialler(genesis: Header, member?: KeyPair, { asks = true } = {})
       await until("it is kept or closed", () => all("wants").length > 0 || peer.closedBy);
       return all("wants").length > 0;
     }
-    return { peer, socket, heard, status, all, hears, isRead, isKept, confirmsCopies };
+    return { peer, socket, heard, listeners, status, all, hears, isRead, isKept, confirmsCopies };
   };
 }
 

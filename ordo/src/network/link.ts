@@ -69,7 +69,8 @@ export class Link {
   private slowBytes = 0;
   private readonly bulk: Buffer[][] = [];
   private bulkBytes = 0;
-  private isAwaitingTurn = false;
+  /** What it has sent waits to be read. */
+  isAwaitingTurn = false;
   private heardMillis = attentiveMillis();
 
   /** `receive` may throw a DecodeError, which closes the link (N4). */

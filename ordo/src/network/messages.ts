@@ -105,6 +105,7 @@ const Signatures: Codec<{ length: number; at(index: number): Buffer | undefined 
 };
 const Members = bytes(125);
 const Address = bytes(128);
+const UpToTwo = ranged(u8, 0, 2);
 const Carried = struct({ challenge: Challenge, hops: ranged(u8, 0, MAX_HOPS) });
 const FoldedList = nonEmpty(vec(Challenge, MAX_FOLDED));
 
@@ -210,6 +211,15 @@ const FIELDS = {
   roll: Roll,
   words: struct({ words: nonEmpty(vec(Word, 64)) }),
   ping: struct({ value: fixedHex(8), isAnswer: bool }),
+  tree: struct({
+    role: UpToTwo,
+    isFed: bool,
+    isQuiet: bool,
+    room: UpToTwo,
+    takes: UpToTwo,
+    gives: UpToTwo,
+    roots: vec(struct({ address: Address, isNear: bool, room: UpToTwo }), 32),
+  }),
 };
 
 export type MessageType = keyof typeof FIELDS;

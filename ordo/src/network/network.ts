@@ -13,16 +13,19 @@ import { frame } from "./link.js";
 import type { Message } from "./messages.js";
 import { NonceQuestions } from "./nonce-questions.js";
 import { Offers } from "./offers.js";
+import { ALL } from "./parents.js";
 import type { Peer } from "./peer.js";
 import { Peers } from "./peers.js";
 import { Pings } from "./pings.js";
 import { Recall } from "./recall.js";
 import { RollGossip } from "./rolls.js";
 import { Routes } from "./routes.js";
+import { Samples } from "./samples.js";
 import { Seeking } from "./seeking.js";
 import { StuckWarning } from "./stuck.js";
 import { Sync } from "./sync.js";
 import { TransactionGossip } from "./transactions.js";
+import { Trees } from "./trees.js";
 import { VoteGossip } from "./votes.js";
 import { Wants } from "./wants.js";
 import { WordGossip } from "./words.js";
@@ -40,12 +43,16 @@ export class Network {
   private readonly sync: Sync;
   private readonly offers: Offers;
   private readonly routes: Routes;
+  private readonly trees: Trees;
+  private readonly samples: Samples;
   private readonly answerer: Answerer;
   private timer?: NodeJS.Timeout;
   private batch?: NodeJS.Timeout;
   private relay?: NodeJS.Timeout;
   private urgentRelay?: NodeJS.Immediate;
   private sentStatus?: Message<"status">;
+  /** These quiet peers have yet to be sent the last. It goes with the next vote, in the same packet. */
+  private readonly owedStatus = new WeakSet<Peer>();
   /** When its last Status was last seen to name the head. */
   private headToldMillis = 0;
   private relayedMillis = 0;
@@ -61,9 +68,8 @@ export class Network {
     const peers = (this.peers = new Peers(node, identity, () => this.status()));
     const transactions = new TransactionGossip(node, peers);
     this.sync = new Sync(node, peers.connected);
-    this.votes = new VoteGossip(node, peers, (areDeciding) =>
-      areDeciding ? this.relayNow() : this.relaySoon(),
-    );
+    const onNewVotes = (areDeciding: boolean) => (areDeciding ? this.relayNow() : this.relaySoon());
+    this.votes = new VoteGossip(node, peers, onNewVotes, (peer) => this.sendOwedStatus(peer));
     new RollGossip(node, peers, this.votes);
     new WordGossip(node, peers);
     this.answerer = new Answerer(node, peers);
@@ -73,6 +79,9 @@ export class Network {
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);
     new Pings(node, peers);
+    this.trees = new Trees(node, peers);
+    this.samples = new Samples(node, peers, this.trees.parents);
+    peers.on("tree", (peer) => peer.isQuiet || this.sendOwedStatus(peer));
     const offers = (this.offers = new Offers(node, peers, transactions));
     new Announces(node, peers, transactions, this.sync);
     new ClaimGossip(node, peers);
@@ -163,14 +172,23 @@ export class Network {
   private flushVotes(toShow: Peer[] = []): void {
     const status = this.status();
     if (this.isNews(status)) {
+      const { setId, round = 0 } = this.sentStatus ?? {};
+      const mayWait = status.setId === setId && round > 0 && status.round > 0;
       this.sentStatus = status;
       const frames = frame(status);
-      for (const peer of this.peers.connected) peer.send(frames);
+      for (const peer of this.peers.connected) {
+        if (mayWait && peer.isQuiet) this.owedStatus.add(peer);
+        else peer.send(frames);
+      }
     }
     clearTimeout(this.relay);
     [this.relay, this.relayedMillis] = [undefined, performance.now()];
     if (status.head === this.sentStatus?.head) this.headToldMillis = this.relayedMillis;
     this.votes.flush(toShow);
+  }
+
+  private sendOwedStatus(peer: Peer): void {
+    if (this.owedStatus.delete(peer)) peer.send(this.status());
   }
 
   private tick(): void {
@@ -189,6 +207,8 @@ export class Network {
     if (timerSlot !== this.slot) peers.emit("slot");
     [this.slot, this.unit] = [timerSlot, timerUnit];
     this.routes.review();
+    this.samples.review();
+    this.trees.review();
     const turn = this.ticks++ % TICKS_PER_TURN;
     const served = connected.filter((_, index) => index % TICKS_PER_TURN === turn);
     this.flushVotes(served);
@@ -197,7 +217,9 @@ export class Network {
     if (turn === 0) peers.emit("lap");
     for (const peer of served) peers.emit("turn", peer);
     // With short slots, a transaction that waited for a turn would miss a block at each hop.
-    if (node.consensus.slots.perUnit > 1) for (const peer of connected) this.offers.flush(peer);
+    // A peer that is fed has it by the trees, so offers to it do wait, and make fewer packets.
+    for (const peer of node.consensus.slots.perUnit > 1 ? connected : [])
+      if (!peer.isFed || peer.given === ALL) this.offers.flush(peer);
     this.syncSoon();
   }
 }

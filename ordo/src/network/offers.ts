@@ -13,6 +13,7 @@ import {
   type Priority,
 } from "../core/execution/priority.js";
 import type { Entry } from "../pool/pool.js";
+import { roleOf, ROOT } from "./parents.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 import type { TransactionGossip } from "./transactions.js";
@@ -131,9 +132,13 @@ class Queue {
     { offers, leastPriority: least }: Peer["wants"],
     most: number,
     isOfUse: (offer: Offer) => boolean,
+    pooledByMillis: number,
   ): Offer[] {
     if (least === null || this.offered >= most) return [];
     const lanes = offers ? [this.direct, this.relayed] : [this.direct];
+    const { unsorted } = this.relayed;
+    const due = unsorted.findIndex(({ entry }) => !offers || entry.pooledMillis > pooledByMillis);
+    const early = offers && due >= 0 ? unsorted.splice(due) : [];
     for (const lane of lanes) lane.unsorted = lane.unsorted.filter(isOfUse);
     const fits = lanes.reduce((sum, { unsorted }) => sum + unsorted.length, this.offered) <= most;
     const mayGoAsTheyCame = fits && !this.isNew && !lanes.some((lane) => lane.highest(least));
@@ -145,6 +150,7 @@ class Queue {
         else lane.sortIn(offer);
       }
     }
+    if (offers) this.relayed.unsorted = early;
     this.offered += taken.length;
     for (let offer; this.offered < most && (offer = this.pop(lanes, least));) {
       if (!isOfUse(offer)) continue;
@@ -174,6 +180,7 @@ export class Offers {
   private readonly queues = new WeakMap<Peer, Queue>();
   /** They go into the queues together, which is quicker than one by one. */
   private readonly fresh: Offer[] = [];
+  private upward?: NodeJS.Timeout;
   private slotMillis = performance.now();
   private count = 0;
   /** In a row. */
@@ -214,6 +221,13 @@ export class Offers {
     const offer = { id, entry, holders, rank, lastRank, order, depth, isLocal, waited: 0 };
     this.pooled.set(id, offer);
     this.fresh.push(offer);
+    if (isLocal) this.upward ??= setTimeout(() => this.sendUp(), this.node.consensus.slots.T / 100);
+  }
+
+  /** N17.2: its clients' transactions do not wait for a tick. */
+  private sendUp(): void {
+    this.upward = undefined;
+    for (const peer of this.peers.connected) if (peer.given > 0) this.flush(peer);
   }
 
   /** N5: some that are ready, and that blocks with room have passed over slot after slot. */
@@ -284,12 +298,12 @@ export class Offers {
       if (this.gossip.holdersOf(id).includes(peer)) return false;
       return waited < STALE_UNITS || !pool.mayBeStale(entry);
     };
+    // N17.2: by then the trees have mostly brought it there.
+    const mayWait = peer.isFed && peer.given === 0 && roleOf(peer) !== ROOT;
+    const byMillis = mayWait ? performance.now() - consensus.slots.T / 5 : Infinity;
+    const taken = queue.take(peer.wants, peer.isClogged ? 0 : most, isOfUse, byMillis);
     const [ids, own]: string[][] = [[], []];
-    for (const { id, isLocal, waited } of queue.take(
-      peer.wants,
-      peer.isClogged ? 0 : most,
-      isOfUse,
-    )) {
+    for (const { id, isLocal, waited } of taken) {
       (isLocal && waited < STALE_UNITS ? own : ids).push(id);
     }
     this.gossip.sendIds(peer, "haveTransactions", ids);

@@ -94,6 +94,16 @@ export class Peer extends Link {
   toldWants?: string;
   /** Its last Route. */
   route = { distance: NO_WAY, asks: false };
+  /** Its last Tree (N17.1), and what that says of how to send to it (N17.2). */
+  tree?: Message<"tree">;
+  isFed = false;
+  isQuiet = false;
+  /** The share that this node asks of it, and as much of that as it gives. With any, it is a parent. */
+  takes = 0;
+  given = 0;
+  isWitness = false;
+  /** This node's last Wants asked it for transactions of any priority. */
+  isWantedWhole = false;
   /** How many votes of the rounds in hand it was the first to bring, halved each U. */
   firsts = 0;
   /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */

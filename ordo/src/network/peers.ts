@@ -5,7 +5,7 @@ import { isIP } from "node:net";
 import { largestCrowd, overBudget } from "../budget.js";
 import type { Header, Key } from "../core/codec/block.js";
 import { ensure } from "../core/codec/scale.js";
-import { peerMessage } from "../core/codec/votes.js";
+import { peerMessage, type Ballot } from "../core/codec/votes.js";
 import { comparePositions } from "../core/consensus/set.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
 import { verify } from "../core/crypto.js";
@@ -22,7 +22,7 @@ import {
 } from "./addresses.js";
 import { fairSample, sample, type Contact } from "./addresses.js";
 import { call, noteFailure } from "./dialling.js";
-import { featuresIn, withFeatures } from "./features.js";
+import { FEATURES, featuresIn, withFeatures } from "./features.js";
 import { HANDSHAKE_MILLIS } from "./handshake.js";
 import type { Identity } from "./identity.js";
 import { MAX_ADDRESSES, REQUESTS, VERSION, type Message, type MessageType } from "./messages.js";
@@ -67,6 +67,12 @@ type Events = { [T in Exclude<MessageType, "status">]: [Peer, Message<T>] } & {
   /** With the Status before it, unless the peer has just joined. */
   status: [Peer, earlier?: Message<"status">];
   joined: [Peer];
+  /** Its place in the trees has changed, or the node's own has (N17.1). */
+  placed: [Peer];
+  /** These votes are about to be asked for, and the node holds fewer than t of their kind. */
+  lacked: [ballot: Ballot, members: bigint];
+  /** A transaction that is not its clients', with the peer from which it had to be fetched. */
+  pooled: [fetchedFrom?: Peer];
   slot: [];
   /** With the timer, in U. */
   unit: [number];
@@ -88,6 +94,9 @@ export class Peers extends EventEmitter<Events> {
   private readonly madeRoomInUnit = { caller: -1, dial: -1 };
   /** N5: the chain shows that its peers pass on nothing of its own. The network keeps this. */
   isIgnored = false;
+  /** N17.1: it relies on its parents. `Trees` keeps this. */
+  isFed = false;
+  private readonly features;
   private askedMillis = 0;
   private drops = { minute: 0, count: 0 };
   private lastPosition = { setId: 0, round: 0, unit: 0 };
@@ -100,6 +109,7 @@ export class Peers extends EventEmitter<Events> {
     super();
     const { config } = node;
     node.peers = this.connected;
+    this.features = FEATURES.filter((feature) => feature !== "trees" || config.trees);
     // Each part of the protocol listens once, and Node takes more than ten for a leak.
     this.setMaxListeners(0);
     this.wire = new Wire(identity, (caller) => this.open(caller));
@@ -117,6 +127,10 @@ export class Peers extends EventEmitter<Events> {
     this.on("slot", () => this.ledgers.forEach((ledger) => ledger.renew()));
     this.on("unit", () => this.onUnit());
     this.on("lap", () => this.maintain());
+    this.on("tree", (peer, { roots }) => {
+      for (const { address } of peer.isMember ? roots : [])
+        this.book.hear(address.toString(), null, peer.remote);
+    });
     this.on("getPeers", (peer) => this.sendPeers(peer));
     node.on("finalized", (headers) => this.noteChanges(headers));
     node.on("head", ({ enacted }) => this.noteChanges(enacted));
@@ -152,6 +166,18 @@ export class Peers extends EventEmitter<Events> {
     contact.insistence++;
     contact.mayBePrivate ||= mayBePrivate;
     return contact;
+  }
+
+  /** Dials one of those, or else any member, in search of a parent. Gives the address. */
+  scout(addresses: string[]): string | undefined {
+    const { set } = this.node.consensus;
+    const due = this.unconnected().filter((it) => it.notBeforeMillis <= performance.now());
+    const others = due.filter(({ isBoot, insistence }) => !isBoot && insistence === 0);
+    const listed = others.filter(({ address }) => addresses.includes(address));
+    const members = others.filter(({ validator }) => set.has(validator!));
+    const [contact] = sample(listed.length > 0 ? listed : members, 1);
+    if (contact) this.dial(contact);
+    return contact?.address;
   }
 
   isSelf(contact?: { identity?: Key }): boolean {
@@ -415,7 +441,7 @@ export class Peers extends EventEmitter<Events> {
       type: "hello",
       version: VERSION,
       genesisHash: store.genesis.hash,
-      client: withFeatures(`${CLIENT.name}/${CLIENT.version}`),
+      client: withFeatures(`${CLIENT.name}/${CLIENT.version}`, this.features),
       address: Buffer.from(address),
       proofs: [...this.proofs].map(([key, signature]) => ({ key, signature })),
     });
@@ -470,7 +496,7 @@ export class Peers extends EventEmitter<Events> {
     const unchecked = new Map(proofs.map(({ key, signature }) => [key, signature]));
     peer.greeting = {
       address: address.toString(),
-      features: featuresIn(client),
+      features: featuresIn(client).filter((feature) => this.features.includes(feature)),
       keys: [],
       unchecked,
     };

@@ -21,6 +21,8 @@ interface Sighting {
   /** The peers that say they have it. */
   readonly holders: Peer[];
   arrivedMillis?: number;
+  /** Unless it came unasked. */
+  fetchedFrom?: Peer;
   /** While it is awaited. Those that have been asked for together share one. */
   inquiry?: Inquiry;
 }
@@ -40,6 +42,10 @@ export class TransactionGossip {
     peers.on("transactions", this.takeTransactions.bind(this));
     peers.on("lap", () => this.askOthers());
     peers.on("unit", (unit) => this.onUnit(unit));
+    node.pool.on("added", (hash, isLocal) => {
+      if (peers.isFed && !isLocal)
+        peers.emit("pooled", this.sightings.get(shortId(hash))?.fetchedFrom);
+    });
     node.on("head", ({ retracted, enacted }) => {
       // N9: what returns from a block that lost is new again.
       for (const id of this.recentIds(retracted)) this.forget(id);
@@ -61,7 +67,14 @@ export class TransactionGossip {
     if (!sighting) {
       if (holder && --holder.allowance.newIds < 0) return;
       const unit = this.node.consensus.clock.timerUnit;
-      sighting = { id, unit, holders: [], arrivedMillis: undefined, inquiry: undefined };
+      sighting = {
+        id,
+        unit,
+        holders: [],
+        arrivedMillis: undefined,
+        fetchedFrom: undefined,
+        inquiry: undefined,
+      };
       this.sightings.set(id, sighting);
     }
     if (holder && !sighting.holders.includes(holder)) sighting.holders.push(holder);
@@ -72,6 +85,7 @@ export class TransactionGossip {
   arrive(id: string, from?: Peer): void {
     const sighting = this.sight(id, from);
     if (!sighting) return;
+    if (sighting.inquiry) sighting.fetchedFrom = from;
     sighting.inquiry = undefined;
     sighting.arrivedMillis ??= performance.now();
   }

@@ -1,7 +1,13 @@
 /** Relaying votes (N7) and heartbeats (N8). */
 
 import { byteLength, ensure } from "../core/codec/scale.js";
-import { heartbeatMessage, PROPOSAL, type Ballot, type Heartbeat } from "../core/codec/votes.js";
+import {
+  heartbeatMessage,
+  PREVOTE,
+  PROPOSAL,
+  type Ballot,
+  type Heartbeat,
+} from "../core/codec/votes.js";
 import { countOf, type Target } from "../core/consensus/poll.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
 import { checked } from "../core/curve/members.js";
@@ -52,6 +58,8 @@ export class VoteGossip {
   private since = { setId: 0, round: 0, unit: 0, timer: 0 };
   /** The members whose keys are here, or at a peer that asks this node to relay (N7). */
   private own = 0n;
+  /** By round, kind and target: those that came from a peer that asks, which go to the parents (N17.2). */
+  private readonly upward = new Map<string, bigint>();
   /** After a skip (S12), this round's votes must cross the nodes that did not skip. */
   private gathered = { setId: 0, round: 0 };
   /** How many votes each had when all peers were last sent what they want of it. */
@@ -63,6 +71,8 @@ export class VoteGossip {
     private readonly node: Node,
     private readonly peers: Peers,
     onNewVotes = (_areDeciding: boolean) => {},
+    /** Sends the Status that the peer is owed. */
+    private readonly beforeSending = (_: Peer) => {},
   ) {
     this.checks = new VoteChecks(node, this.deferred, onNewVotes);
     node.on("beat", (heartbeat) => this.newHeartbeats.push({ heartbeat }));
@@ -154,7 +164,7 @@ export class VoteGossip {
   }
 
   private noteShown(peer: Peer, message: Message<"votes">, has: bigint): void {
-    const { slots, clock } = this.node.consensus;
+    const { set, slots, clock } = this.node.consensus;
     const { setId, round, kind, targetHash, targetNumber } = message;
     const key = keyOf(round, kind, targetHash, targetNumber);
     const held = this.held(message)?.members ?? 0n;
@@ -163,6 +173,10 @@ export class VoteGossip {
     const price = peer.isVetted ? 1 : STRANGERS_TARGET_PRICE;
     if (isNew && (!has || (peer.allowance.newTargets -= price) < 0)) return;
     knownOf(peer, key).has |= has;
+    if (peer.route.asks && message.signatures.length > 0) {
+      const sent = fromBitmaps(message.included, message.included, set.keys.length);
+      this.upward.set(key, (this.upward.get(key) ?? 0n) | (sent & ~held));
+    }
     if (!(has & ~held)) return;
     const gap: Gap = this.gaps.get(key) ?? {
       message: { type: "wantVotes", setId, round, kind, targetHash, targetNumber },
@@ -212,6 +226,8 @@ export class VoteGossip {
     }
     for (const peer of inquiry.next([...overdue.keys()], slots.T / 4)) {
       gap.asked = overdue.get(peer)!;
+      if (rounds.poll(message.round, message.kind).byMember.size < set.t)
+        this.peers.emit<"lacked">("lacked", message, gap.asked);
       peer.send({ ...message, members: toBitmap(gap.asked, set.keys.length) });
     }
     return gap.showings.size > 0;
@@ -246,7 +262,7 @@ export class VoteGossip {
     }
   }
 
-  /** Sends what peers want, and shows some of them the rest. The caller has sent its Status. */
+  /** Sends what peers want, and shows some of them the rest. */
   flush(toShow: Peer[]): void {
     const { heartbeats, rounds, position } = this.node.consensus;
     if (position.round !== this.since.round || position.setId !== this.since.setId) this.move();
@@ -271,6 +287,7 @@ export class VoteGossip {
     for (const { knownVotes } of this.peers.connected) {
       for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
+    for (const key of this.upward.keys()) if (isOld(key)) this.upward.delete(key);
     this.relayed.clear();
     this.since = { ...position, unit: clock.timerUnit, timer: clock.timer };
     const asking = [...this.peers.connected].filter((peer) => peer.isMember && peer.route.asks);
@@ -288,23 +305,30 @@ export class VoteGossip {
     // Most peers lack the same votes, so each message is encoded once.
     const messages = new Map<bigint, Frames>();
     const own = target.members & this.own;
+    const upward = own | (target.members & (this.upward.get(key) ?? 0n));
+    // Its prevotes let a quiet peer judge its parents. Its other votes take the trees, if it trusts them.
+    const forQuiet = kind === PREVOTE || !this.peers.isFed ? own : 0n;
     // A peer that is done with a decided ballot is shown it only once this round has lasted T.
     const { clock, slots } = this.node.consensus;
     const mayWithhold = target.votes.size >= t && clock.timer < this.since.timer + slots.T;
     for (const peer of hasNews ? this.peers.connected : toShow) {
       const { status, wants } = peer;
       if (status.setId !== setId || status.round === 0 || round < status.round - 1) continue;
+      const urgent = peer.given > 0 ? upward : peer.isQuiet ? forQuiet : own;
+      const wanted = wants.members ? (target.members & wants.members) | urgent : urgent;
+      const isShown = !peer.isQuiet && toShow.includes(peer);
+      if (!wanted && !isShown) continue;
       const known = knownOf(peer, key);
-      const wanted = wants.members ? (target.members & wants.members) | own : own;
       const due = wanted && wanted & ~known.has;
-      if (toShow.includes(peer)) {
+      if (isShown || (due && toShow.includes(peer))) {
         const isDone = status.round > round && status.finalizedNumber >= target.number;
         if (!due && (known.shown === target.members || (isDone && mayWithhold))) continue;
-      } else if (!due || (!(due & own) && (status.round > round || countOf(known.has) >= t))) {
+      } else if (!due || (!(due & urgent) && (status.round > round || countOf(known.has) >= t))) {
         // What can decide nothing there waits for the peer's turn.
         continue;
       }
       if (!messages.has(due)) messages.set(due, this.frameVotes(target, due));
+      this.beforeSending(peer);
       peer.send(messages.get(due)!);
       known.has |= due;
       known.shown = target.members;
@@ -319,7 +343,11 @@ export class VoteGossip {
     return frame({ type: "votes", ...ballot, have, included, signatures });
   }
 
-  private sendHeartbeats(peer: Peer, all: Heartbeat[], members = peer.wants.members | this.own) {
+  private membersFor({ given, wants }: Peer): bigint {
+    return given > 0 ? ~0n : wants.members | this.own;
+  }
+
+  private sendHeartbeats(peer: Peer, all: Heartbeat[], members = this.membersFor(peer)) {
     const { set } = this.node.consensus;
     // No Wants can name an incoming key, so its calls go to all.
     const due = all.filter(({ key }) => !set.has(key) || members & set.bitsOf([key]));

@@ -7,6 +7,7 @@ import { higher, lower, REPORT_PRIORITY } from "../core/execution/priority.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { EVERYONE, toBitmap } from "./members.js";
+import { ALL } from "./parents.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
@@ -35,6 +36,7 @@ export class Wants {
     private readonly peers: Peers,
   ) {
     peers.on("joined", this.tell.bind(this));
+    peers.on("placed", this.tell.bind(this));
     peers.on("turn", this.tell.bind(this));
     peers.on("unit", () => this.onUnit());
   }
@@ -72,6 +74,7 @@ export class Wants {
     const text = `${wants.entries}/${wants.offers}/${wants.leastPriority}/${toHex(wants.members)}`;
     if (text === peer.toldWants) return;
     peer.toldWants = text;
+    peer.isWantedWhole = wants.leastPriority === 0n;
     peer.send({ type: "wants", ...wants });
   }
 
@@ -79,10 +82,15 @@ export class Wants {
     this.sources = this.sources.filter(isSource);
     if (isSource(peer) && !this.sources.includes(peer) && this.sources.length < OFFER_SOURCES)
       this.sources.push(peer);
-    const offers = this.sources.includes(peer) || peer.route.asks;
-    const entries = this.sources.slice(0, this.isSwamped ? 1 : VOTE_SOURCES).includes(peer);
-    const members = entries ? EVERYONE : this.unheard(peer);
-    const worthwhile = higher(this.outbidding, this.node.pool.leastPriority(peer.origin));
+    const isInMesh = !this.peers.isFed && this.sources.includes(peer);
+    const isVoteSource = this.sources.slice(0, this.isSwamped ? 1 : VOTE_SOURCES).includes(peer);
+    const [isParent, isFirst] = [peer.takes > 0, peer.takes === ALL];
+    const offers = isInMesh || isParent || peer.isWitness || peer.route.asks;
+    const entries = isVoteSource || isFirst;
+    const members = (isVoteSource && isInMesh) || isParent ? EVERYONE : this.unheard(peer);
+    // The first parent brings what all the sources of the mesh would.
+    const least = this.node.pool.leastPriority(peer.origin, isFirst ? OFFER_SOURCES : 1);
+    const worthwhile = higher(this.outbidding, least);
     const leastPriority =
       this.isSwamped || this.isBehind ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
     return { entries, offers, leastPriority, members };

@@ -33,7 +33,7 @@ export class WordGossip {
     for (const peer of peers) {
       if (peer === from || peer.status.round === 0 || !peer.knows("words")) continue;
       const isAuthor = authors.some((key) => peer.greeting!.keys.includes(key));
-      if (isForAll || isAuthor || peer.wants.members & member) peer.send(message);
+      if (isForAll || isAuthor || peer.given > 0 || peer.wants.members & member) peer.send(message);
     }
   }
 }

@@ -145,6 +145,7 @@ export function readConfig(file: string) {
     maxPeers: count("network.max_peers", 25),
     validatorPeers: count("network.validator_peers", 10),
     discovery: setting("network.discovery", true) && !pinnedOnly,
+    trees: setting("network.trees", true),
     rpc: address("rpc.listen", "127.0.0.1:9944"),
     keepers: addresses("rpc.keepers"),
     refusesWhenBusy: setting("rpc.refuse_when_busy", true),

@@ -95,9 +95,11 @@ export class Arrivals {
   }
 
   /** What would wait behind a long queue had better stay with its peer (N13). */
-  leastPriority(origin: string): Priority {
+  leastPriority(origin: string, sources = 1): Priority {
     const queue = this.queues.get(origin);
-    return queue && queue.weight > this.capacity / 64 ? (queue.priority ?? 0n) + 1n : 0n;
+    return queue && queue.weight > (sources * this.capacity) / 64
+      ? (queue.priority ?? 0n) + 1n
+      : 0n;
   }
 
   /** Returns false if there is no room, and that origin has its share already. */

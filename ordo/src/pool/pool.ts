@@ -139,9 +139,9 @@ export class Pool extends EventEmitter<{
     return this.entries.get(id) ?? this.arrivals.find(id);
   }
 
-  /** The least that is worth sending here from that origin (N13). */
-  leastPriority(origin: string): Priority {
-    return higher(this.floor, this.arrivals.leastPriority(origin));
+  /** The least that is worth sending here from that origin (N13), which stands for so many sources. */
+  leastPriority(origin: string, sources = 1): Priority {
+    return higher(this.floor, this.arrivals.leastPriority(origin, sources));
   }
 
   /** What outbids all but the best `count` that are ready. A heavy sender's tips may never be paid. */
