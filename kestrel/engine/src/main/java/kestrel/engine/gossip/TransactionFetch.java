@@ -190,7 +190,7 @@ public final class TransactionFetch {
 
   /** This node may be the only way to the authors for a peer that asks (N13.1). */
   boolean wantsOffersOf(Peer peer) {
-    return (context.leansOnTrees() ? peer.tree.isWitness : offerSources.includes(peer))
+    return (context.usesMeshWith(peer) ? offerSources.includes(peer) : peer.tree.isWitness)
         || peer.route.asks()
         || peer.tree.isUpward()
         || peer.tree.isFirstChild();

@@ -103,7 +103,10 @@ public final class VoteSources {
       setId = context.consensus.position().setId();
       sources.clear();
     }
-    List<Source> candidates = context.followsVotes() ? candidates() : new ArrayList<>();
+    List<Source> candidates = context.followsVotes() ? candidates() : List.of();
+    if (candidates.isEmpty()) {
+      return Map.of();
+    }
     int members = context.currentSet().size();
     BitSet[] wanted = Stream.generate(BitSet::new).limit(candidates.size()).toArray(BitSet[]::new);
     List<Source> suppliers = moveSuppliersToFront(candidates);
@@ -129,7 +132,7 @@ public final class VoteSources {
   private List<Source> candidates() {
     List<Source> all = new ArrayList<>();
     for (Peer peer : context.peers()) {
-      if (peer.status().followsVotes()) {
+      if (peer.status().followsVotes() && context.usesMeshWith(peer)) {
         Source source = sourceOf(peer);
         source.tier = 2 * peer.rank() + (peer.isMemberOf(context.currentSet()) ? 0 : 1);
         all.add(source);

@@ -78,7 +78,7 @@ public final class WantsBeacon {
   private void tellPeers() {
     entrySources.fill();
     offerSources.fill();
-    Map<Peer, MemberMask> members = context.leansOnTrees() ? Map.of() : voteSources.choose();
+    Map<Peer, MemberMask> members = voteSources.choose();
     for (Peer peer : context.peers()) {
       Wants wants =
           !followsVotes

@@ -211,9 +211,12 @@ public final class PeerContext {
     return !treePeers.equals(before);
   }
 
-  /** N17: whether it wants little of the mesh. A root goes on using that in full. */
-  public boolean leansOnTrees() {
-    return place.isFed() && place.role() != Tree.Role.ROOT;
+  /**
+   * N17: whether it wants of this peer what it would in the mesh. A root does so of those that are
+   * not fed, so that the trees have whatever the mesh has.
+   */
+  public boolean usesMeshWith(Peer peer) {
+    return !place.isFed() || (place.role() == Tree.Role.ROOT && !peer.tree.theirs.isFed());
   }
 
   /** The members whose keys it proves, by their indices in the current set. */

@@ -31,7 +31,7 @@ public final class Pings {
 
   public void advance() {
     if (timer.fires()) {
-      timer.after(context.units(context.leansOnTrees() ? FED_PERIOD_UNITS : PERIOD_UNITS));
+      timer.after(context.units(context.place.isFed() ? FED_PERIOD_UNITS : PERIOD_UNITS));
       context.peers().forEach(this::ping);
     }
   }

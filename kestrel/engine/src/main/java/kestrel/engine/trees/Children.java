@@ -18,6 +18,9 @@ final class Children {
 
   private static final int OTHERS_PLACES = 2;
 
+  /** For children that have lost their first parent. */
+  private static final int SPARE_PLACES = 2;
+
   private final PeerContext context;
   private List<Peer> children = List.of();
 
@@ -69,7 +72,9 @@ final class Children {
     if (all >= 2 * places) {
       return Portion.NOTHING;
     }
-    return first < places ? Portion.ALL : Portion.VOTES;
+    return first < places + (isMember && peer.tree.isChild() ? SPARE_PLACES : 0)
+        ? Portion.ALL
+        : Portion.VOTES;
   }
 
   private boolean isWelcome(Peer peer) {

@@ -28,9 +28,6 @@ final class Roots {
   /** Each hub needs so many, so with fewer a hub becomes a root too. */
   private static final int LEAST_NEAR_ROOTS = 2;
 
-  /** A candidate tries once in so many U, and more seldom the longer its thread is kept waiting. */
-  private static final int ODDS = 12;
-
   private static final int REDIAL_UNITS = 8;
 
   private final PeerContext context;
@@ -55,11 +52,16 @@ final class Roots {
     return context.peers().stream().filter(peer -> peer.tree.role == Role.ROOT).toList();
   }
 
-  /** Asked once in each U. */
+  /**
+   * Asked once in each U. So that few stand together, the answer is mostly no, and the more so for
+   * a node whose thread is kept waiting.
+   */
   boolean areTooFew(boolean isHub) {
+    long odds =
+        Math.max(4, context.currentSet().size() / 16) * (2000 + context.load.waitMicros()) / 2000;
     return known(false).size() < Tree.MAX_ROOTS
         && known(true).size() < (isHub || hasAnyRoom() ? LEAST_NEAR_ROOTS : NEAR_ROOTS)
-        && context.random.nextLong(ODDS * (1 + context.load.waitMicros() / 1000)) == 0;
+        && context.random.nextLong(odds) == 0;
   }
 
   private boolean hasAnyRoom() {

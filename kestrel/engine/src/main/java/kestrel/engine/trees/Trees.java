@@ -231,11 +231,18 @@ public final class Trees {
     if (isRoot) {
       return Role.ROOT;
     }
-    return fitness.hasTimeToSpare()
-            && parents.first() instanceof Peer first
-            && first.tree.role == Role.ROOT
-        ? Role.HUB
-        : Role.LEAF;
+    if (!fitness.hasTimeToSpare()) {
+      return Role.LEAF;
+    }
+    if (parents.first() instanceof Peer first && first.tree.role == Role.ROOT) {
+      return Role.HUB;
+    }
+    // Its children need not look elsewhere while its second root is asked for the first's share.
+    boolean isChanging =
+        context.place.role() == Role.HUB
+            && !parents.all().isEmpty()
+            && !parents.lacks(Portion.ALL, true);
+    return isChanging ? Role.HUB : Role.LEAF;
   }
 
   private boolean mayBeFed() {
@@ -248,7 +255,7 @@ public final class Trees {
 
   private boolean drawWitnesses() {
     witnesses.removeIf(peer -> peer.tree.isInUse() || !peer.relays() || peer.isQuiet());
-    if (witnesses.size() < WITNESSES && context.leansOnTrees()) {
+    if (witnesses.size() < WITNESSES && context.place.isFed()) {
       List<Peer> others = new ArrayList<>(context.peers());
       others.removeIf(peer ->
           !peer.isVetted()
@@ -268,7 +275,7 @@ public final class Trees {
     return isChanged;
   }
 
-  /** Returns whether the shares have changed. */
+  /** Returns whether the link has changed. */
   private boolean tell(Peer peer, List<Tree.Root> known) {
     TreeLink link = peer.tree;
     TreePlace place = context.place;
@@ -278,7 +285,7 @@ public final class Trees {
         new Tree(
             stands ? Role.HUB : place.role(),
             place.isFed(),
-            context.leansOnTrees() && !link.isWitness && !link.isInUse() && !peer.route.asks(),
+            !context.usesMeshWith(peer) && !link.isWitness && !link.isInUse() && !peer.route.asks(),
             children.roomFor(peer),
             link.takes,
             link.gives,
@@ -288,7 +295,9 @@ public final class Trees {
       link.ours = tree;
       context.send(peer, tree);
     }
-    return before.takes() != tree.takes() || before.gives() != tree.gives();
+    return before.takes() != tree.takes()
+        || before.gives() != tree.gives()
+        || before.isQuiet() != tree.isQuiet();
   }
 
   /** N17.3: silence must mean that this node has gone. */
