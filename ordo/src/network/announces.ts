@@ -50,13 +50,15 @@ export class Announces {
     const full = this.announced.obtain(header.hash, () => this.withEntries(header, body));
     const bare = frame({ type: "announce", header, entries: body.length > 0 ? null : [] });
     // The author's own block is not yet in its tree. Its peers can have had entries from nobody else.
-    const unasked = this.node.tree.get(header.hash)
+    const isOthers = !!this.node.tree.get(header.hash);
+    const unasked = isOthers
       ? []
       : sample(this.peers.connected, this.peers.connected.size)
           .sort((a, b) => +b.isMember - +a.isMember)
           .slice(0, AUTHOR_PEERS);
     for (const peer of this.peers.connected) {
       if (peer.status.head === header.hash || peer.announced.includes(header.hash)) continue;
+      if (isOthers && peer.isQuiet && !peer.wants.entries) continue;
       peer.send(peer.wants.entries || unasked.includes(peer) ? full(peer) : bare);
     }
   }

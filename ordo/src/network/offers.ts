@@ -293,7 +293,11 @@ export class Offers {
     const most = Math.floor(store.params.maxTransactions * (1 + passed));
     const isOfUse = ({ id, entry, holders, waited }: Offer) => {
       if (!entry.isPooled) return false;
-      if (waited === 0) return !holders.includes(peer);
+      // N17.2: what one parent has, the trees have.
+      if (waited === 0)
+        return (
+          !holders.includes(peer) && !(peer.given > 0 && holders.some(({ given }) => given > 0))
+        );
       // Its sighting may have lapsed by now.
       if (this.gossip.holdersOf(id).includes(peer)) return false;
       return waited < STALE_UNITS || !pool.mayBeStale(entry);

@@ -7,7 +7,8 @@ import type { Message } from "./messages.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
-const PING_UNITS = 2;
+/** A node that is fed has its near peers, and asks few others for anything (N17). */
+const [PING_UNITS, FED_PING_UNITS] = [2, 8];
 /** The least of these counts, since either side may have been busy. */
 const LAST_TRIPS = 3;
 
@@ -18,7 +19,7 @@ export class Pings {
 
   constructor(
     private readonly node: Pick<Node, "consensus" | "relays">,
-    peers: Pick<Peers, "on">,
+    private readonly peers: Pick<Peers, "on" | "isFed">,
   ) {
     peers.on("ping", (peer, ping) => this.take(peer, ping));
     for (const event of ["joined", "turn"] as const)
@@ -28,7 +29,8 @@ export class Pings {
   private sendIfDue(peer: Peer): void {
     if (!this.node.relays || !peer.knows("pings")) return;
     const { sentMillis = -Infinity, trips = [] } = this.timings.get(peer) ?? {};
-    if (performance.now() < sentMillis + PING_UNITS * this.node.consensus.slots.U) return;
+    const units = this.peers.isFed && trips.length === LAST_TRIPS ? FED_PING_UNITS : PING_UNITS;
+    if (performance.now() < sentMillis + units * this.node.consensus.slots.U) return;
     const value = toHex(randomBytes(8));
     this.timings.set(peer, { value, sentMillis: performance.now(), trips });
     peer.send({ type: "ping", value, isAnswer: false });

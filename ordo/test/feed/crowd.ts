@@ -1,10 +1,11 @@
-/** The peers of one node in a large network, who play it a chain in real time. */
+/** The peers of one node in a large network, who play it a chain in real time. If it knows of trees (N17), two are hubs, and the others are fed. */
 
 import { hashesOf, shortId, type Hash, type Transaction } from "../../src/core/codec/block.js";
 import { EMPTY } from "../../src/core/codec/scale.js";
-import type { Justification } from "../../src/core/codec/votes.js";
+import { PREVOTE, type Justification } from "../../src/core/codec/votes.js";
 import { Slots } from "../../src/core/consensus/slots.js";
 import { entryOf } from "../../src/network/entries.js";
+import { featuresIn, withFeatures } from "../../src/network/features.js";
 import { frame } from "../../src/network/link.js";
 import { EVERYONE, toBitmap } from "../../src/network/members.js";
 import type { Message } from "../../src/network/messages.js";
@@ -15,6 +16,9 @@ import { GENESIS_MILLIS, MEMBERS, OWN, type Traffic, type Voted } from "./traffi
 const PEERS = 24;
 /** So many want all votes from the node, and so many its offers (N13). */
 const [VOTE_TAKERS, OFFER_TAKERS] = [4, 8];
+const [HUBS, WITNESSED] = [2, 3];
+/** A first parent sends transactions so often. */
+const PUSH_MILLIS = 40;
 const QUORUM = 401;
 /** The votes of a stage reach a peer in so many parts, one after another. */
 const [PARTS, PART_MILLIS] = [15, 8];
@@ -31,7 +35,10 @@ function justificationOf({ stages: [, { ballot, signatures }] }: Voted): Justifi
   return { ...ballot, precommits, ancestry: [] };
 }
 
-type Player = Pick<Caller, "peer" | "status"> & { wants?: Message<"wants"> };
+type Player = Pick<Caller, "peer" | "status"> & {
+  wants?: Message<"wants">;
+  tree?: Message<"tree">;
+};
 
 export class Crowd {
   private readonly players: Player[] = [];
@@ -53,17 +60,20 @@ export class Crowd {
   async connect(node: TestNode): Promise<void> {
     const { genesis } = this.traffic;
     for (const [place, member] of MEMBERS.slice(0, PEERS).entries()) {
-      const { peer, status, heard } = await until("it listens", () =>
-        dialler(genesis, member, { asks: false })(node),
+      const { peer, status, listeners, heard, hears } = await until("it listens", () =>
+        dialler(genesis, member, { asks: false })(node, { client: withFeatures("crowd") }),
       );
       const player = { peer, status };
-      heard.push = (message) => (this.take(player, message), 0);
+      this.players.push(player);
+      const hasTrees = featuresIn((await hears("hello")).client).includes("trees");
+      heard.splice(0).forEach((message) => this.take(player, message));
+      listeners.push((message) => this.take(player, heard.pop() ?? message));
       peer.isVetted = true;
-      const members = place < VOTE_TAKERS ? EVERYONE : EMPTY;
-      const wants = { entries: place < VOTE_TAKERS, offers: place < OFFER_TAKERS, members };
+      const members = place < VOTE_TAKERS && !hasTrees ? EVERYONE : EMPTY;
+      const offers = place < (hasTrees ? HUBS + WITNESSED : OFFER_TAKERS);
+      const wants = { entries: place < VOTE_TAKERS, offers, members };
       peer.send({ type: "wants", ...wants, leastPriority: 0n });
       peer.send({ type: "route", distance: 0, asks: false });
-      this.players.push(player);
     }
   }
 
@@ -71,6 +81,7 @@ export class Crowd {
   async play(startMillis: number): Promise<void> {
     for (const block of this.traffic.blocks) this.planBlock(block);
     this.planOffers();
+    this.planTrees();
     for (const { millis, act } of this.events.sort((a, b) => a.millis - b.millis)) {
       const waitMillis = startMillis + millis - Date.now();
       if (waitMillis > 0) await new Promise((resolve) => setTimeout(resolve, waitMillis));
@@ -82,11 +93,48 @@ export class Crowd {
     this.events.push({ millis: Math.round(millis), act });
   }
 
+  private get endMillis(): number {
+    return this.traffic.blocks.length * this.slots.millis;
+  }
+
+  /** How many transactions there are by then. */
+  private madeBy(time: number): number {
+    return Math.max(Math.floor((this.transactions.size * time) / this.endMillis), 0);
+  }
+
+  private planTrees(): void {
+    const all = [...this.transactions.values()];
+    for (let time = -2000; time < this.endMillis + 2000; time += PUSH_MILLIS) {
+      const transactions = all.slice(this.madeBy(time - PUSH_MILLIS), this.madeBy(time));
+      this.at(time - 50, () => {
+        for (const player of this.players.slice(0, HUBS)) {
+          if (player.tree?.takes === 2 && transactions.length > 0)
+            player.peer.send({ type: "transactions", transactions });
+          else if (player.tree?.takes && time % (2 * PUSH_MILLIS) === 0) this.tellTree(player);
+        }
+      });
+    }
+  }
+
+  private tellTree(player: Player): void {
+    const place = this.players.indexOf(player);
+    const [role, room, gives] = place < HUBS ? [1, 2, player.tree!.takes] : [0, 0, 0];
+    const isQuiet = place >= HUBS + WITNESSED;
+    player.peer.send({
+      type: "tree",
+      role,
+      isFed: true,
+      isQuiet,
+      room,
+      takes: 0,
+      gives,
+      roots: [],
+    });
+  }
+
   private planOffers(): void {
-    const { millis, T, perUnit } = this.slots;
-    const ids = [...this.transactions.keys()];
-    const endMillis = this.traffic.blocks.length * millis;
-    const madeBy = (time: number) => Math.max(Math.floor((ids.length * time) / endMillis), 0);
+    const { T, perUnit } = this.slots;
+    const [ids, { endMillis }] = [[...this.transactions.keys()], this];
     const lapMillis = perUnit > 1 ? T / 10 : 0.4 * T;
     for (const [place, player] of this.players.entries()) {
       for (
@@ -95,8 +143,11 @@ export class Crowd {
         time += lapMillis
       ) {
         this.at(time - 50, () => {
-          const fresh = player.wants?.offers
-            ? ids.slice(madeBy(time - lapMillis), madeBy(time))
+          const { wants, tree } = player;
+          const until = time - (tree?.isFed ? T / 5 : 0);
+          const isOffered = wants?.offers && tree?.takes !== 2;
+          const fresh = isOffered
+            ? ids.slice(this.madeBy(until - lapMillis), this.madeBy(until))
             : [];
           if (fresh.length > 0) player.peer.send({ type: "haveTransactions", ids: fresh });
         });
@@ -115,10 +166,16 @@ export class Crowd {
       const { peer, status } = player;
       const tellAt = (millis: number, news: Partial<Message<"status">>) => {
         const wallMillis = GENESIS_MILLIS + millis;
-        this.at(millis, () => peer.send(Object.assign(status, news, { wallMillis })));
+        this.at(millis, () => {
+          Object.assign(status, news, { wallMillis });
+          if (!player.tree?.isQuiet || "head" in news) peer.send(status);
+        });
       };
       const blockMillis = header.slot * this.slots.millis + 10 + place;
-      this.at(blockMillis, () => peer.send(player.wants?.entries ? full : bare));
+      this.at(blockMillis, () => {
+        if (player.wants?.entries) peer.send(full);
+        else if (!player.tree?.isQuiet) peer.send(bare);
+      });
       const voteMillis = blockMillis + 40;
       tellAt(voteMillis, { head: hash, headNumber: number });
       stages.forEach((stage, kind) =>
@@ -131,10 +188,16 @@ export class Crowd {
 
   /** A peer whose votes are not wanted only shows them. */
   private planVotes(player: Player, stage: Voted["stages"][0], startMillis: number): void {
+    const place = this.players.indexOf(player);
+    this.at(startMillis, () => {
+      const [own, signatures] = [bitmap(1n << BigInt(place)), [stage.signatures[place]]];
+      if (player.tree?.isQuiet && stage.ballot.kind !== PREVOTE) return;
+      player.peer.send({ type: "votes", ...stage.ballot, have: own, included: own, signatures });
+    });
     for (let part = 1; part <= PARTS; part++) {
       this.at(startMillis + part * PART_MILLIS, () => {
         const isWanted = !!player.wants?.members.length;
-        if (!isWanted && part < PARTS) return;
+        if (!isWanted && (part < PARTS || player.tree?.isQuiet)) return;
         const [from, until] = [isWanted ? part - 1 : part, part].map((it) =>
           Math.min(it * PER_PART, OWN),
         );
@@ -148,6 +211,11 @@ export class Crowd {
   private take(player: Player, message: Message): void {
     const { peer, status } = player;
     switch (message.type) {
+      case "tree":
+        player.tree = message;
+        return this.tellTree(player);
+      case "ping":
+        return peer.send({ ...message, isAnswer: true });
       case "wants":
         return void (player.wants = message);
       case "wantTransactions":

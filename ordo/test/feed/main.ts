@@ -1,9 +1,9 @@
 /**
- * Usage: npm run feed -- validator|quiet full|fast RATE SECONDS [RUNS [MAIN...]]
+ * Usage: npm run feed -- validator|mesh|quiet full|fast RATE SECONDS [RUNS [MAIN...]]
  *
  * What one node costs among 600 separate voters. Scripted peers play it a chain, and it must finalize
  * all of it. Each MAIN is the main.js of a build, perhaps after Node's options, and they take turns. Figures are of the second half
- * of a run, but for the first import. Needs Linux, and runtime/build/.
+ * of a run, but for the first import. Needs Linux, and runtime/build/. `mesh` is a validator with trees off.
  */
 
 import { spawn, spawnSync } from "node:child_process";
@@ -44,13 +44,13 @@ function configure(): TestNode {
   const config = {
     genesis: "genesis.bin",
     data: "data",
-    network: { listen: node.address },
+    network: { listen: node.address, trees: role !== "mesh" },
     rpc: { listen: node.rpcAddress },
     validator: { seed_file: "seeds.txt", mirror: "mirror" },
     test: { clock_offset_file: "clock" },
   };
   fs.writeFileSync(node.config, stringify(config));
-  const seeds = role === "validator" ? toHex(seed(`member ${OWN}`)) : "";
+  const seeds = role !== "quiet" ? toHex(seed(`member ${OWN}`)) : "";
   fs.writeFileSync(join(folder, "seeds.txt"), seeds, { mode: 0o600 });
   fs.linkSync(join(cache, "genesis.bin"), join(folder, "genesis.bin"));
   fs.mkdirSync(join(folder, "genesis.bin.launch"));

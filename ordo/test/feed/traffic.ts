@@ -19,10 +19,10 @@ export const PRESETS = {
   full: FULL_PRESET,
   fast: {
     ...FULL_PRESET,
-    slotMillis: 500,
-    maxTransactions: 4000,
+    slotMillis: 400,
+    maxTransactions: 2400,
     blockFuel: 4000e6,
-    timings: { gossipMillis: 500, widthMillis: 250, heardMillis: 1200 },
+    timings: { gossipMillis: 500, widthMillis: 400, heardMillis: 1200 },
   },
 };
 
