@@ -46,7 +46,7 @@ function start(context: TestContext, ...sayings: object[]) {
     const known = { greeting, origin: keys[index + 1], isMember: true, status: { round: 1 } };
     return Object.assign(peer, { ...known, roundTripMillis: 3, says: { roots: [], ...says } });
   });
-  const scout = context.mock.fn((_: string[]) => undefined);
+  const scout = context.mock.fn((_: { address: string }[]) => undefined);
   const peers = Object.assign(new EventEmitter(), { connected: new Set(all), isFed: false, scout });
   const trees = new Trees(node, peers as never, () => clock.timer);
   const samples = new Samples(node, peers as never, trees.parents, () => clock.timer);
@@ -99,7 +99,7 @@ test("one that does not give is left for 2U, and meanwhile it looks for others",
   const takes = [T / 2, T, 2 * U - T, T].map((millis) => (pass(millis), all[0].takes));
   assert.deepEqual(takes, [2, 0, 0, 2]);
   assert.deepEqual(
-    scout.mock.calls.map((it) => it.arguments[0]),
+    scout.mock.calls.map((it) => it.arguments[0].map(({ address }) => address)),
     [[], ["root:1"]],
   );
 });

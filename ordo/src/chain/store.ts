@@ -29,6 +29,8 @@ export interface StoreOptions {
 export class ChainStore {
   readonly params: Params;
   readonly states: States;
+  /** Each pass of sync compares every peer's last Status with these. */
+  private readonly finalHashes = new Recent<Hash, number>(64);
   private readonly headers = new Recent<Header>(500_000, ({ bytes }) => 1000 + 4 * bytes.length);
   private readonly bodies = new Recent<Body>(
     2 ** 22,
@@ -99,7 +101,8 @@ export class ChainStore {
 
   finalizedHash(number: number): Hash | undefined {
     if (number === this.finalized.number) return this.finalized.hash;
-    return number > this.finalized.number ? undefined : this.require(Hash, `number/${number}`);
+    if (number > this.finalized.number) return undefined;
+    return this.finalHashes.obtain(number, () => this.require(Hash, `number/${number}`));
   }
 
   /** Whether the block was executed and found valid, so that its state is held. */

@@ -53,6 +53,8 @@ export class Network {
   private sentStatus?: Message<"status">;
   /** These quiet peers have yet to be sent the last. It goes with the next vote, in the same packet. */
   private readonly owedStatus = new WeakSet<Peer>();
+  private readonly statusMillis = new WeakMap<Peer, number>();
+  private isStatusDue = false;
   /** When its last Status was last seen to name the head. */
   private headToldMillis = 0;
   private relayedMillis = 0;
@@ -171,7 +173,8 @@ export class Network {
 
   private flushVotes(toShow: Peer[] = []): void {
     const status = this.status();
-    if (this.isNews(status)) {
+    if (this.isStatusDue || this.isNews(status)) {
+      this.isStatusDue = false;
       const { setId, round = 0 } = this.sentStatus ?? {};
       const mayWait = status.setId === setId && round > 0 && status.round > 0;
       this.sentStatus = status;
@@ -188,7 +191,9 @@ export class Network {
   }
 
   private sendOwedStatus(peer: Peer): void {
-    if (this.owedStatus.delete(peer)) peer.send(this.status());
+    if (!this.owedStatus.delete(peer)) return;
+    peer.send(this.status());
+    this.statusMillis.set(peer, performance.now());
   }
 
   private tick(): void {
@@ -197,7 +202,7 @@ export class Network {
     node.now();
     const { timerSlot, timerUnit } = node.consensus.clock;
     if (timerUnit !== this.unit) {
-      this.sentStatus = undefined;
+      this.isStatusDue = true;
       node.time.compare(
         connected.flatMap((peer) => (peer.isVetted ? (peer.leadMillis ?? []) : [])),
       );
@@ -215,7 +220,11 @@ export class Network {
     this.votes.askForLacking();
     node.seeking.askOthers();
     if (turn === 0) peers.emit("lap");
-    for (const peer of served) peers.emit("turn", peer);
+    for (const peer of served) {
+      const waitedMillis = performance.now() - (this.statusMillis.get(peer) ?? -Infinity);
+      if (waitedMillis >= node.consensus.slots.U / 2) this.sendOwedStatus(peer);
+      peers.emit("turn", peer);
+    }
     // With short slots, a transaction that waited for a turn would miss a block at each hop.
     // A peer that is fed has it by the trees, so offers to it do wait, and make fewer packets.
     for (const peer of node.consensus.slots.perUnit > 1 ? connected : [])

@@ -100,9 +100,12 @@ export class Parents {
     if (this.asked.length === 2) this.vainDials = 0;
     if (this.asked.length === 2 || !all.some((peer) => roleOf(peer) > 0)) return;
     if (++this.vainDials > EAGER_DIALS && unit % SELDOM_UNITS !== 0) return;
-    const listed = all.flatMap((peer) => (peer.isNear && roleOf(peer) > 0 ? peer.tree!.roots : []));
-    const roots = listed.filter(({ isNear, room }) => isNear && room > 0);
+    const roots = all.flatMap((from) => {
+      const listed = from.isNear && roleOf(from) > 0 ? from.tree!.roots : [];
+      const useful = listed.filter(({ isNear, room }) => isNear && room > 0);
+      return useful.map(({ address }) => ({ address: String(address), from }));
+    });
     // A list may be false, so every other dial goes elsewhere.
-    this.scouted = this.peers.scout(unit % 2 ? [] : roots.map(({ address }) => String(address)));
+    this.scouted = this.peers.scout(unit % 2 ? [] : roots);
   }
 }

@@ -56,6 +56,9 @@ const SELF_MILLIS = 10_000;
 /** N5: in a stall, a boot name that has led to a peer is dialled again after this long. */
 const POOL_MILLIS = 15_000;
 
+/** Of those that peers list, so few enter the address book in a U. */
+const SCOUTED_ROOTS = 4;
+
 const isAny = (_: Contact) => true;
 const isHinted = ({ validator }: Contact) => !!validator;
 const isLikely = (it: Contact) => it.isBoot || (it.isReached && isHinted(it));
@@ -166,8 +169,12 @@ export class Peers extends EventEmitter<Events> {
   }
 
   /** Dials one of those, or else any member, in search of a parent. Gives the address. */
-  scout(addresses: string[]): string | undefined {
+  scout(roots: { address: string; from: Peer }[]): string | undefined {
     const { set } = this.node.consensus;
+    const addresses = sample(roots, SCOUTED_ROOTS).map(({ address, from }) => {
+      this.book.hear(address, null, from.remote);
+      return address;
+    });
     const due = this.unconnected().filter((it) => it.notBeforeMillis <= performance.now());
     const others = due.filter(({ isBoot, insistence }) => !isBoot && insistence === 0);
     const listed = others.filter(({ address }) => addresses.includes(address));
