@@ -74,6 +74,7 @@ async function start(context: TestContext) {
   });
   const isFed = () => until("it is fed", () => witness.told().isFed);
   await until("it is fed by both", () => hubs.every((it) => it.told().isFed && it.told().takes));
+  await until("it wants no votes of the mesh", () => other.wants().members.length === 0);
   return { net, leaf: nodes[0], hubs, witness, other, isFed };
 }
 

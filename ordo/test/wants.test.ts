@@ -197,7 +197,7 @@ test("what a block that lost held is new again, to fetch and to offer (N9)", () 
     consensus: { slot: 1, slots: new Slots(FULL_PRESET), clock: { timerUnit: 0 } },
     relays: true,
     store: { body: () => [transaction] },
-    pool: { arrivals: { hasten() {} }, find() {} },
+    pool: { arrivals: { hasten() {} }, find() {}, on() {} },
   });
   const gossip = new TransactionGossip(node as unknown as Node, new EventEmitter() as Peers);
   const sent: Message[] = [];
