@@ -21,6 +21,9 @@ final class Conditions {
   @Option(names = "--full-nodes", description = "Nodes that do not follow votes.")
   int fullNodes = 0;
 
+  @Option(names = "--max-peers", description = "A validator keeps two fifths as many members.")
+  int maxPeers = 25;
+
   @Option(names = "--preset", description = "full or fast.")
   Preset preset = Preset.FULL;
 
@@ -101,6 +104,7 @@ final class Conditions {
         && offline < validators
         && idleSlots >= 0
         && idleSlots < warmupSlots
+        && maxPeers >= 3
         && cores > 0
         && (fullNodes > 0 || !viaFullNodes)
         && (slotMillis == null || slotMillis >= 60)

@@ -90,8 +90,8 @@ final class TimedNode implements Reasons {
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,
-            25,
-            10,
+            cluster.conditions.maxPeers,
+            cluster.conditions.maxPeers * 2 / 5,
             true,
             false);
     this.engine =
