@@ -105,7 +105,7 @@ final class ParentJudge {
       }
       conduct.silentBeats = conduct.heardMillis == parent.heardMillis ? conduct.silentBeats + 1 : 0;
       conduct.heardMillis = parent.heardMillis;
-      if (conduct.silentBeats >= SILENT_BEATS && !isBusy) {
+      if (conduct.silentBeats >= SILENT_BEATS && !isBusy && isAnyHeardSince(parent.heardMillis)) {
         parents.drop(parent, ParentLoss.SILENT);
       } else if (hasRoundEnded && isLateAgain(conduct)) {
         parents.drop(parent, ParentLoss.LATE);
@@ -114,6 +114,12 @@ final class ParentJudge {
     if (context.now() - countedMillis >= context.units(1)) {
       judgeTransactions();
     }
+  }
+
+  /** If nobody has been, the fault may well be with this node's own link. */
+  private boolean isAnyHeardSince(long millis) {
+    long laterMillis = millis + context.params.gossipMillis() / 4;
+    return context.peers().stream().anyMatch(peer -> peer.heardMillis > laterMillis);
   }
 
   private void checkSamples(boolean isBusy) {

@@ -113,16 +113,17 @@ public final class Trees {
       unitTimer.after(context.units(1));
       reconsiderRole();
     }
-    if (isUsed) {
-      beatTimer.after(context.params.gossipMillis() / 10);
-    }
     fitness.watchRounds();
     if (isBeat) {
       judge.beat();
       keepChildrenCompany();
     }
     boolean isChanged = before.parents() != parents.all().size() || before.isFed() != mayBeFed();
-    return (isUnit || isAsked || isChanged) && review(isUnit);
+    boolean areLinksNew = (isUnit || isAsked || isChanged) && review(isUnit);
+    if (isRoot || context.peers().stream().anyMatch(peer -> peer.tree.isInUse())) {
+      beatTimer.after(context.params.gossipMillis() / 10);
+    }
+    return areLinksNew;
   }
 
   private void reviewSoon() {
