@@ -115,6 +115,23 @@ test("a lost parent, or a silent key, sends it back to the mesh", (context) => {
   assert.ok(!isFedAfter(T / 10));
 });
 
+test("a parent's silence counts only while another peer is heard", (context) => {
+  const { all, pass, shares } = start(context, HUB, {});
+  const shareAfter = (silences: number[]) => {
+    silences.forEach((silentMillis, index) => Object.assign(all[index], { silentMillis }));
+    pass(T);
+    return shares()[0];
+  };
+  assert.deepEqual(
+    [
+      [T / 2 - 1, 0],
+      [T, T],
+      [T / 2, 0],
+    ].map(shareAfter),
+    [2, 2, 0],
+  );
+});
+
 test("trees that stall round after round are trusted ever more seldom", (context) => {
   const { peers, pass } = start(context, HUB, HUB);
   function unitsUntilFedAgain(): number {

@@ -94,7 +94,8 @@ export class Network {
     const stuck = new StuckWarning(node);
     peers.on("unit", () => void stuck.onUnit([...peers.connected]));
     peers.on("unit", () => this.sync.askNextPeer());
-    peers.on("status", () => this.onChange());
+    // A quiet peer is owed no votes, and what it has comes by the trees.
+    peers.on("status", (peer) => peer.isQuiet || this.onChange());
     // Anything else can wait for the next tick.
     node.on("changed", () => (this.sync.isBusy || this.isNews(this.status())) && this.onChange());
     node.on("beat", () => this.onChange());

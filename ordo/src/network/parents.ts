@@ -54,7 +54,10 @@ export class Parents {
       return this.drop(peer, "it does not give what was asked", REFUSAL_UNITS);
     if (given > peer.given) report(`${peer.name} is a parent, with a share of ${given}`);
     peer.given = given;
-    if (given > 0 && peer.silentMillis >= T / 2) this.drop(peer, "it is silent");
+    if (given === 0 || peer.silentMillis < T / 2) return;
+    // If nothing comes from anyone, the fault is more likely the wire's thread, or this node's link.
+    if ([...this.peers.connected].some(({ silentMillis }) => silentMillis < T / 5))
+      this.drop(peer, "it is silent");
   }
 
   drop(peer: Peer, reason: string, shunnedUnits = FAILURE_UNITS): void {

@@ -58,7 +58,7 @@ export class VoteGossip {
   private since = { setId: 0, round: 0, unit: 0, timer: 0 };
   /** The members whose keys are here, or at a peer that asks this node to relay (N7). */
   private own = 0n;
-  /** By round, kind and target: those that came from a peer that asks, which go to the parents (N17.2). */
+  /** By round, kind and target: those that came in this U from a peer that asks, which go to the parents (N17.2). */
   private readonly upward = new Map<string, bigint>();
   /** After a skip (S12), this round's votes must cross the nodes that did not skip. */
   private gathered = { setId: 0, round: 0 };
@@ -116,6 +116,7 @@ export class VoteGossip {
 
   onUnit(): void {
     const { rounds, clock } = this.node.consensus;
+    this.upward.clear();
     for (const round of rounds.held) {
       if (!this.isKept(round) && !this.node.consensus.isReloaded(round)) rounds.polls.delete(round);
     }
@@ -287,7 +288,6 @@ export class VoteGossip {
     for (const { knownVotes } of this.peers.connected) {
       for (const key of knownVotes.keys()) if (isOld(key)) knownVotes.delete(key);
     }
-    for (const key of this.upward.keys()) if (isOld(key)) this.upward.delete(key);
     this.relayed.clear();
     this.since = { ...position, unit: clock.timerUnit, timer: clock.timer };
     const asking = [...this.peers.connected].filter((peer) => peer.isMember && peer.route.asks);
