@@ -36,6 +36,9 @@ record Scenario(
   private static final List<Fault> LIARS =
       List.of(Fault.MANY_HOPS, Fault.STRANGERS, Fault.TRAITORS);
 
+  /** Named alone, these come on top of those that are drawn, since it is meeting them that matters. */
+  private static final List<Fault> ON_TOP = List.of(Fault.KEY_CHANGES, Fault.TREES);
+
   /** Those that decide who is connected to whom, or how many there are. */
   private static final List<Fault> LAYOUTS =
       List.of(Fault.MANY_HOPS, Fault.FEW_PLACES, Fault.ELECTIONS);
@@ -160,13 +163,11 @@ record Scenario(
    * @param without faults that it must not have
    */
   static Scenario draw(Dice dice, List<Fault> only, List<Fault> without) {
-    List<Fault> drawn = only.isEmpty() ? someFaults(dice) : only;
-    if (only.equals(List.of(Fault.TREES))) {
-      drawn =
-          Stream.concat(
-                  someFaults(dice).stream().filter(fault -> !LAYOUTS.contains(fault)),
-                  only.stream())
-              .toList();
+    boolean areDrawn = ON_TOP.containsAll(only);
+    List<Fault> drawn =
+        areDrawn ? Stream.concat(someFaults(dice).stream(), only.stream()).toList() : only;
+    if (only.contains(Fault.TREES)) {
+      drawn = drawn.stream().filter(fault -> !LAYOUTS.contains(fault)).toList();
     }
     return draw(dice, drawn.stream().filter(fault -> !without.contains(fault)).toList());
   }
@@ -192,7 +193,7 @@ record Scenario(
     int percent = dice.oneOf(15, 30, 50, 50);
     return Arrays.stream(Fault.values())
         .filter(fault ->
-            fault != Fault.SENTRIES && fault != Fault.TREES && dice.percent(fault.percent(percent)))
+            fault != Fault.SENTRIES && !ON_TOP.contains(fault) && dice.percent(fault.percent(percent)))
         .toList();
   }
 
