@@ -36,7 +36,9 @@ record Scenario(
   private static final List<Fault> LIARS =
       List.of(Fault.MANY_HOPS, Fault.STRANGERS, Fault.TRAITORS);
 
-  /** Named alone, these come on top of those that are drawn, since it is meeting them that matters. */
+  /**
+   * Named alone, these come on top of those that are drawn, since it is meeting them that matters.
+   */
   private static final List<Fault> ON_TOP = List.of(Fault.KEY_CHANGES, Fault.TREES);
 
   /** Those that decide who is connected to whom, or how many there are. */
@@ -193,7 +195,9 @@ record Scenario(
     int percent = dice.oneOf(15, 30, 50, 50);
     return Arrays.stream(Fault.values())
         .filter(fault ->
-            fault != Fault.SENTRIES && !ON_TOP.contains(fault) && dice.percent(fault.percent(percent)))
+            fault != Fault.SENTRIES
+                && !ON_TOP.contains(fault)
+                && dice.percent(fault.percent(percent)))
         .toList();
   }
 
