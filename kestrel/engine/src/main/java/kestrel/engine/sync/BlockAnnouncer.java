@@ -11,7 +11,6 @@ import kestrel.crypto.Hash;
 import kestrel.engine.gossip.RecentTransactions;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
-import kestrel.engine.peers.Pings;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.wire.Announce;
@@ -57,14 +56,20 @@ public final class BlockAnnouncer {
     Listing listing = body == null ? null : list(header, body);
     List<Peer> unaware = new ArrayList<>(context.peers());
     unaware.removeIf(peer -> peer.knownBlocks.contains(header.hash()));
-    int unasked = unaware.size() == context.peers().size() ? FIRST_READERS : 0;
+    boolean isFirst = unaware.size() == context.peers().size();
+    int unasked = isFirst ? FIRST_READERS : 0;
     Collections.shuffle(unaware, context.random);
+    // A root or a hub has more to pass it on to, and more time (N17).
+    unaware.sort(Comparator.comparing((Peer peer) -> peer.tree.role).reversed());
     for (Peer peer : unaware) {
       boolean reads =
           !peer.isCongested
               && (peer.wants.entries() || (peer.isMemberOf(context.currentSet()) && unasked-- > 0));
-      context.send(
-          peer, reads && listing != null ? withEntries(peer, listing) : new Announce(header, null));
+      if (reads && listing != null) {
+        context.send(peer, withEntries(peer, listing));
+      } else if (reads || isFirst || !peer.tree.theirs.isQuiet()) {
+        context.send(peer, new Announce(header, null));
+      }
     }
   }
 
@@ -94,13 +99,16 @@ public final class BlockAnnouncer {
     return listing;
   }
 
-  /** A near peer gets only short ids, since it can ask for what it lacks at little cost. */
+  /**
+   * A near peer gets only short ids, since it can ask for what it lacks at little cost. But what a
+   * child lacks is known.
+   */
   private static Announce withEntries(Peer peer, Listing listing) {
     listing.readers.add(peer.id);
     List<Announce.Entry> entries = new ArrayList<>(listing.ids);
     long spare = MAX_WHOLE_BYTES;
     for (Fresh each :
-        peer.roundTrip.isWithin(Pings.NEAR_MILLIS) ? List.<Fresh>of() : listing.fresh) {
+        peer.isNear() && !peer.tree.isFirstChild() ? List.<Fresh>of() : listing.fresh) {
       if (!each.holders.get(peer.seat) && each.whole.encodedLength() <= spare) {
         spare -= each.whole.encodedLength();
         entries.set(each.index, each.whole);
