@@ -28,6 +28,8 @@ enum Fault {
   LONG_SPELLS,
   OUTAGES,
   ELECTIONS,
+  KEY_CHANGES,
+  TREES,
 
   // These give a role to at most f members.
   DEATHS,

@@ -440,6 +440,18 @@ public final class Consensus implements SyncView, SyncInputs {
     writes.signingFailed();
   }
 
+  /** S11.1. */
+  public void wantKeyChange() {
+    writes.wantKeyChange();
+  }
+
+  public void keysChanged(Event.KeysChanged change) {
+    keys.change(change, freshness);
+    if (!change.come().isEmpty()) {
+      claims.hearOthersOutAgain();
+    }
+  }
+
   /** The second half of F9's Finalize. */
   public void finalized() {
     Justification mark = finalizing.finish(placement);
@@ -494,6 +506,9 @@ public final class Consensus implements SyncView, SyncInputs {
    * allows.
    */
   public boolean fireRule() {
+    if (writes.beginKeyChange()) {
+      return true;
+    }
     if (isDiverged()) {
       return false;
     }
@@ -904,6 +919,15 @@ public final class Consensus implements SyncView, SyncInputs {
   public List<Header> liveAndDeadHeaders() {
     Stream<Header> live = tree.blocks().stream().skip(1).map(block -> block.header);
     return Stream.concat(live, placement.deadHeaders().stream()).toList();
+  }
+
+  /** N17.1: whether none of the node's keys is silent or listening. */
+  public boolean areKeysAtWork() {
+    return keys.areAtWork();
+  }
+
+  public Reasons reasons() {
+    return outbox.reasons();
   }
 
   public List<KeyState> keyStates() {

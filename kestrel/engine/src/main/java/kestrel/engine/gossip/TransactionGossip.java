@@ -2,8 +2,10 @@ package kestrel.engine.gossip;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,10 +22,12 @@ import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Routes;
 import kestrel.engine.peers.Timer;
+import kestrel.engine.peers.TreeLink;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.TokenBucket;
 import kestrel.protocol.wire.Transactions;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.WantTransactions;
 import kestrel.protocol.wire.Wants;
 
@@ -69,15 +73,22 @@ public final class TransactionGossip {
     }
   }
 
+  private record LateOffer(List<Entry> ordered, long dueMillis) {}
+
   private final PeerContext context;
   private final RecentTransactions recent;
   private final Routes routes;
   private final Timer offerTimer;
   private final Timer pushTimer;
+  private final Timer lateOfferTimer;
   private final Timer sweepTimer;
   private final Timer repeatTimer;
   private final SequencedSet<Entry> unoffered = new LinkedHashSet<>();
   private final SequencedSet<Entry> unpushed = new LinkedHashSet<>();
+
+  /** What fed peers have yet to be offered, in case the trees do not bring it (N17.2). */
+  private final Deque<LateOffer> lateOffers = new ArrayDeque<>();
+
   private final Map<Peer, Recipient> recipients = new LinkedHashMap<>();
 
   /** When blocks, or this node, were last seen to have no room to spare. */
@@ -91,6 +102,7 @@ public final class TransactionGossip {
     this.recent = recent;
     this.offerTimer = context.newTimer();
     this.pushTimer = context.newTimer();
+    this.lateOfferTimer = context.newTimer();
     this.sweepTimer = context.newTimer();
     this.repeatTimer = context.newTimer();
   }
@@ -99,6 +111,26 @@ public final class TransactionGossip {
     entry.isForAll |= local;
     (local ? unpushed : unoffered).addLast(entry);
     pace(local ? pushTimer : offerTimer, local ? HURRIED_PUSHES : HURRIED_OFFERS);
+  }
+
+  /** N17.2: whether the trees will mostly have brought the peer a transaction before long. */
+  private static boolean isOfferedLate(Peer peer) {
+    TreeLink link = peer.tree;
+    return link.isFirstChild()
+        || (link.theirs.isFed() && link.role != Tree.Role.ROOT && !link.isParent());
+  }
+
+  private void offerLate() {
+    List<Entry> due = new ArrayList<>();
+    while (!lateOffers.isEmpty() && lateOffers.getFirst().dueMillis <= context.now()) {
+      due.addAll(lateOffers.removeFirst().ordered);
+    }
+    for (Peer peer : context.peers()) {
+      offer(peer, choose(peer, due, 0));
+    }
+    if (!lateOffers.isEmpty()) {
+      lateOfferTimer.at(lateOffers.getFirst().dueMillis);
+    }
   }
 
   /** N5: a node that turns this one away never says what it wants, but it still listens. */
@@ -129,7 +161,9 @@ public final class TransactionGossip {
 
   /** What is pooled before then will have to wait for it, to be offered. */
   public long nextOfferMillis() {
-    return offeredMillis + leastMillis(HURRIED_OFFERS);
+    return context.place.role() == Tree.Role.LEAF
+        ? offeredMillis + leastMillis(HURRIED_OFFERS)
+        : Long.MIN_VALUE;
   }
 
   public void forget(Peer peer) {
@@ -137,6 +171,9 @@ public final class TransactionGossip {
   }
 
   public void advance() {
+    if (lateOfferTimer.firesAfterResting(context.params.gossipMillis() / 5)) {
+      offerLate();
+    }
     if (pushTimer.fires()) {
       List<Entry> ordered = OfferOrder.of(unpushed);
       context.peers().forEach(peer -> send(peer, choose(peer, ordered, 0)));
@@ -145,7 +182,18 @@ public final class TransactionGossip {
     if (offerTimer.fires() && !unoffered.isEmpty()) {
       offeredMillis = context.now();
       List<Entry> ordered = OfferOrder.of(unoffered);
-      context.peers().forEach(peer -> offer(peer, choose(peer, ordered, 0)));
+      boolean isAnyLate = false;
+      for (Peer peer : context.peers()) {
+        if (isOfferedLate(peer)) {
+          isAnyLate = true;
+        } else {
+          offer(peer, choose(peer, ordered, 0));
+        }
+      }
+      if (isAnyLate) {
+        lateOffers.add(new LateOffer(ordered, context.now() + context.params.gossipMillis() / 5));
+        lateOfferTimer.at(lateOffers.getFirst().dueMillis);
+      }
       unoffered.clear();
     }
     if (repeatTimer.fires()) {
@@ -275,7 +323,7 @@ public final class TransactionGossip {
   }
 
   /** The first of these that the peer wants and lacks, as far as its allowance goes. */
-  private List<Entry> choose(Peer peer, List<Entry> ordered, int reserve) {
+  List<Entry> choose(Peer peer, List<Entry> ordered, int reserve) {
     Recipient recipient = recipientOf(peer);
     List<Entry> chosen = new ArrayList<>();
     for (Entry entry : ordered) {
@@ -332,7 +380,7 @@ public final class TransactionGossip {
   }
 
   /** Small ones go first and apart, so that large ones cannot take the bytes that they need. */
-  private void send(Peer peer, List<Entry> entries) {
+  void send(Peer peer, List<Entry> entries) {
     sendInOrder(peer, entries.stream().filter(entry -> entry.transaction.isSmall()).toList());
     sendInOrder(peer, entries.stream().filter(entry -> !entry.transaction.isSmall()).toList());
   }

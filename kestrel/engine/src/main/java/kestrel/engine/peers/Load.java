@@ -25,12 +25,15 @@ public final class Load {
     NORMAL(1, 1),
     BUSY(2, 2),
     STRAINED(4, 3),
-    OVERLOADED(8, 4),
-    SWAMPED(16, 5),
+    OVERLOADED(4, 4),
+    SWAMPED(4, 5),
     /** An import is overdue, or events queue for T/2. While that lasts, only reports are wanted. */
-    BEHIND(16, 5);
+    BEHIND(4, 5);
 
-    /** Blocks that the node builds, and its stock of transactions, are so many times smaller. */
+    /**
+     * Blocks that the node builds, and its stock of transactions, are so many times smaller. A
+     * round costs the same whatever its block holds, so below a quarter they only carry less.
+     */
     final int shrinkage;
 
     /** Timeouts, and the pauses in which gossip gathers, are so many times longer. */
@@ -67,6 +70,9 @@ public final class Load {
 
   /** The lesser lateness of the last two ticks, since one alone may only show a pause. */
   private long queueMillis;
+
+  /** How long the last hundred or so ticks were kept waiting, on average. */
+  private long waitMicros;
 
   /** How long the last finalized block took to become so. */
   private long finalityMillis;
@@ -148,7 +154,18 @@ public final class Load {
   public void ticked(long lateMillis) {
     queueMillis = Math.min(lastLateMillis, lateMillis);
     lastLateMillis = lateMillis;
+    waitMicros += (1000 * Math.min(lateMillis, context.params.gossipMillis()) - waitMicros) / 128;
     noteDelay(queueMillis);
+  }
+
+  /** What a message that passes through this node must expect to wait for its thread. */
+  public long waitMicros() {
+    return waitMicros;
+  }
+
+  /** Whether messages that came some time ago may still be unread. */
+  public boolean isLateNow() {
+    return lastLateMillis >= context.params.gossipMillis() / 20;
   }
 
   public void finalized(Header block) {
