@@ -129,10 +129,10 @@ public final class PoolMaintainer {
     int places = chain.store().genesis().params().maxTransactions();
     List<Transaction> likely = pool.takeNewlyReady(places);
     Header head = pool.head();
-    if (!isCaughtUp || (head.equals(triedOn) && likely.isEmpty())) {
+    if (!isCaughtUp || (Objects.equals(head, triedOn) && likely.isEmpty())) {
       return;
     }
-    if (!head.equals(triedOn)) {
+    if (!Objects.equals(head, triedOn)) {
       triedOn = head;
       // The first batch stops short of the last places.
       likely = pool.candidates(head, places + 2 * LastPlaces.among(places), Set.of()).nextBatch();
