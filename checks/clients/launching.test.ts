@@ -7,6 +7,7 @@ import { dirname, resolve } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { Checkout, Guide, type Terminal } from "./guide.js";
 import { ROOT } from "./repository.js";
+import { person } from "./wallet.js";
 
 const FOUNDERS = ["acme", "birch", "cedar", "delta"];
 
@@ -78,6 +79,42 @@ describe("four organisations that have only the archives", () => {
       "kestrel rehearse --config acme/node.toml --code kestrel/share/tessera.wasm --substitute --blocks 100",
     );
     assert.match(rehearsed, /Passed/);
+  });
+
+  test("one moves its key to another machine under load, though both are killed midway", async () => {
+    const moving = new Guide("docs/keys.md");
+    const read = (path: string) => readFileSync(`${outside.folder}/${path}`, "utf8");
+    const metrics = (host: number) =>
+      `curl --silent 127.0.0.${host}:9615/metrics | grep ^kestrel_key_`;
+    const kill = (name: string) => `pid=$(jobs -l | awk '/${name}/ { print $2 }')
+      kill -9 $pid; wait $pid || true`;
+    const start = (name: string) =>
+      `kestrel run --config ${name}/node.toml >> ${name}/node.log 2>&1 &`;
+
+    await terminal.run(moving.block("mkdir annex"));
+    await terminal.run(`kestrel validator transfer ${person("till").id} 5000 --account acme/account.pem --rpc 127.0.0.12:9944
+      node '${ROOT}checks/dist/clients/steady-payer.js' 127.0.0.12:9944 till &`);
+    await terminal.repeat("curl --silent 127.0.0.15:9615/health", /"no_keys"/);
+
+    // The old machine dies once the key has stopped there, and before anything is written out.
+    await terminal.run(`kestrel history export --config acme/node.toml --key $KEY --file /dev/null
+      ${kill("acme.node.toml")}`);
+    await terminal.run(moving.block("keys remove"));
+    await terminal.run(start("acme"));
+    // The new one dies as the key claims its place.
+    await terminal.run(`${moving.block("keys import")}${kill("annex.node.toml")}`);
+    assert.match(read("annex/node.log"), /The key 0x\w+ has been added/);
+    await terminal.run(start("annex"));
+    await terminal.repeat(moving.block("keys import"), /0x/);
+    moving.assertFollowed();
+
+    await terminal.repeat(metrics(15), /kestrel_key_rewards_tsr_total\{.*\} (?!0\.0\n)/);
+    assert.match(await terminal.run(metrics(15)), /kestrel_key_slashed_tsr\{.*\} 0\.0\n/);
+    await terminal.repeat("kestrel status --config birch/node.toml", /Voters +4 in the last round/);
+    await terminal.repeat("curl --silent 127.0.0.11:9615/health", /"no_keys"/);
+    for (const name of ["acme", "annex", "birch", "cedar"]) {
+      assert.doesNotMatch(read(`${name}/node.log`), /IN USE ELSEWHERE|signed twice/);
+    }
   });
 
   test("can tell which commit they run", async () => {

@@ -113,4 +113,8 @@ test("every alert names a runbook that is there", () => {
   for (const [line, page, anchor] of runbooks) {
     assert.ok(pages.includes(page) && (!anchor || anchorsIn(page).includes(anchor)), line);
   }
+  assert.deepEqual(
+    runbooks.map(([, , anchor]) => anchor),
+    matchesIn(alerts, /- alert: (\w+)/g).map(([, name]) => name.toLowerCase()),
+  );
 });

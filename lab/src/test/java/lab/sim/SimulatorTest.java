@@ -15,6 +15,7 @@ import lab.sim.scale.Cluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulatorTest {
   @Test
@@ -46,6 +47,18 @@ class SimulatorTest {
             "failovers to an empty machine",
             "takeovers by a single node",
             "divergences");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Simulator.class, PairSimulator.class})
+  void everyPromiseHoldsWhileKeysComeAndGo(Class<? extends LongFunction<Outcome>> kind) {
+    LongFunction<Outcome> simulator =
+        CheapSignatures.create(kind, 1L, List.of("key-changes"), List.of(), null, null);
+    Summary summary = new Summary();
+    LongStream.range(0, 15).parallel().mapToObj(simulator).forEach(summary::add);
+
+    assertThat(summary.report().failures()).isEmpty();
+    assertThat(summary.report().counts()).containsKeys("keys that come", "keys that go");
   }
 
   @Test

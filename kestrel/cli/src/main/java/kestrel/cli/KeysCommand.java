@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
+import kestrel.node.config.KeyNames;
 import kestrel.node.keys.Keystore;
 import kestrel.node.keys.SecretInput;
 import kestrel.protocol.OperatorError;
@@ -168,12 +170,20 @@ public final class KeysCommand {
     Config config = options.readAsAnyUser();
     Keystore secrets = new Keystore(config);
     SigningHistory running = new NodeLogs(config).listIfRunning();
+    Map<String, String> names = namesIn(config);
     for (Key key : secrets.keys()) {
       System.out.println(
           key
               + (secrets.isEncrypted(key) ? "  encrypted" : "  NOT encrypted")
-              + (running == null || running.keys().contains(key) ? "" : "  NOT in use"));
+              + (running == null || running.keys().contains(key) ? "" : "  NOT in use")
+              + (names.get(key.toString()) instanceof String name ? "  " + name : ""));
     }
+  }
+
+  static Map<String, String> namesIn(Config config) {
+    return new KeyNames(
+            config.keyNames(), why -> System.err.println("kestrel: " + PlainErrors.printable(why)))
+        .read();
   }
 
   private static void warnIfUnencrypted(Config config) {

@@ -67,6 +67,11 @@ final class RunningNode {
         .filter(Config::isSigner);
   }
 
+  /** They may be customers', so no public port gives them. */
+  Map<String, String> keyNames() {
+    return config == null ? Map.of() : KeysCommand.namesIn(Config.read(config, Map.of()));
+  }
+
   JsonNode ask(String method, Object... parameters) throws InterruptedException {
     return resultOf(method, address(), reply(method, parameters));
   }

@@ -1,10 +1,15 @@
 package kestrel.cli;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Key;
 import kestrel.node.monitor.StakeReport;
 import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.wallet.Amounts;
+import kestrel.wallet.ProgramEvent;
 import kestrel.wallet.Registration;
 import kestrel.wallet.Staker;
 import kestrel.wallet.StorageItem;
@@ -33,5 +38,26 @@ final class ShippedStakes implements StakeReport.Reader {
     } catch (DecodeException _) {
       return null;
     }
+  }
+
+  @Override
+  public BigDecimal rewardIn(List<byte[]> events) {
+    try {
+      return Amounts.inTokens(
+          events.stream()
+              .flatMap(page -> ProgramEvent.decodeAll(page).stream())
+              .filter(event ->
+                  event.kind() == ProgramEvent.Kind.DEPOSIT
+                      && event.transaction() == ProgramEvent.OF_BLOCK)
+              .map(event -> amountOf(new ScaleReader(event.fields())))
+              .reduce(BigInteger.ZERO, BigInteger::add));
+    } catch (DecodeException _) {
+      return BigDecimal.ZERO;
+    }
+  }
+
+  private static BigInteger amountOf(ScaleReader deposit) {
+    deposit.skip(Key.BYTES);
+    return Amounts.readU128(deposit);
   }
 }

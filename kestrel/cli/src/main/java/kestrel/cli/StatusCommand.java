@@ -52,7 +52,11 @@ public final class StatusCommand implements Callable<Integer> {
     JsonNode shadow = node.ask("tessera_shadow");
     StatusText text =
         new StatusText(
-            status, JsonMapper.shared().treeToValue(finality, FinalityReport.class), shadow, all);
+            status,
+            JsonMapper.shared().treeToValue(finality, FinalityReport.class),
+            shadow,
+            node.keyNames(),
+            all);
     if (safeToStop && !status.has("safeToStop")) {
       throw new OperatorError(
           "this node does not say whether it is safe to stop. It takes Kestrel 0.3.0");

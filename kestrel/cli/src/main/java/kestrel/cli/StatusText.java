@@ -2,6 +2,7 @@ package kestrel.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import kestrel.node.monitor.Condition;
 import kestrel.node.monitor.FinalityReport;
@@ -12,7 +13,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A node's answers, as the few lines that an operator needs. */
-record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boolean all) {
+record StatusText(
+    JsonNode status,
+    FinalityReport finality,
+    JsonNode shadow,
+    Map<String, String> names,
+    boolean all) {
   private static final int KEYS_SHOWN = 8;
 
   List<String> lines() {
@@ -218,7 +224,8 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
   }
 
   private String describeKey(JsonNode key) {
-    String name = key.path("key").asString();
+    String hex = key.path("key").asString();
+    String name = hex + nameAfter(hex);
     if (key.path("contested").asBoolean(false)) {
       return name + " IN USE ELSEWHERE: stop one of the two processes";
     }
@@ -227,7 +234,7 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     }
     String state = key.path("voting").asBoolean() ? " voting" : " SILENT";
     return name
-        + (finality.hasMember(name) ? state : " not elected")
+        + (finality.hasMember(hex) ? state : " not elected")
         + (key.path("trusted").asBoolean() ? "" : ", log untrusted");
   }
 
@@ -238,7 +245,7 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
     String shown =
         keys.stream()
             .limit(all ? keys.size() : KEYS_SHOWN)
-            .map(this::brief)
+            .map(key -> brief(key) + nameAfter(key))
             .collect(Collectors.joining(" "));
     return all || keys.size() <= KEYS_SHOWN
         ? shown
@@ -247,6 +254,10 @@ record StatusText(JsonNode status, FinalityReport finality, JsonNode shadow, boo
 
   private String name(FinalityReport.Block block) {
     return "#" + block.number() + " " + brief(block.hash());
+  }
+
+  private String nameAfter(String key) {
+    return names.get(key) instanceof String name ? " (" + name + ")" : "";
   }
 
   private String brief(String hex) {

@@ -37,7 +37,7 @@ final class PlayedSigner {
   void serve(List<ClaimMessage> all) {
     while (!isFrozen && served < all.size()) {
       switch (all.get(served++)) {
-        case Start _ -> tellTerms(Claim.ZERO);
+        case Start start when !start.equals(Start.OFFER) -> tellTerms(Claim.ZERO);
         case Draw draw -> answer(draw);
         case Read read -> answer(read);
         default -> {}

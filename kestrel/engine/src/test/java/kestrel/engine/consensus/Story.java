@@ -206,6 +206,18 @@ final class Story {
     hearMembers();
   }
 
+  /** S11.1: the running node is given this member's key. Gives the key's challenge. */
+  Challenge bring(int member, SigningLog log) {
+    Challenge own = new Challenge(5, ++blocksMade);
+    logs.put(set.member(member), log);
+    node.wantKeyChange();
+    settle();
+    node.keysChanged(
+        new Event.KeysChanged(List.of(), List.of(log), claimSecrets(), own, List.of()));
+    settle();
+    return own;
+  }
+
   /** S13.2: votes of a far round, which end nothing, show that the other members can be heard. */
   void hearMembers() {
     int[] others =

@@ -39,6 +39,7 @@ public record Config(
     Validator validator,
     Serving serving,
     List<Key> shadowed,
+    @Nullable Path keyNames,
     Storage storage,
     PoolLimits pool,
     int threads) {
@@ -393,6 +394,7 @@ public record Config(
         // moving a validator to Kestrel. Its gain was not measured. See
         // journal/decisions/signing/switching-and-shadowing.md.
         root.table("shadow").keys("keys"),
+        root.optionalPath("key_names"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool"), rpc),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024));

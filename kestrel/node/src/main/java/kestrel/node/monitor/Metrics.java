@@ -43,7 +43,7 @@ final class Metrics {
 
   byte[] scrape(Overview now) throws IOException {
     List<MetricSnapshot> all = new ArrayList<>(gauges(now));
-    all.addAll(new KeyMetrics(now.duties()).all());
+    all.addAll(new KeyMetrics(now.duties(), now.keyNames()).all());
     all.add(bytes("sent", traffic::sentBytes));
     all.add(bytes("received", traffic::receivedBytes));
     activity.registry().scrape().forEach(all::add);

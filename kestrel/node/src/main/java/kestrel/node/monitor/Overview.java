@@ -1,5 +1,6 @@
 package kestrel.node.monitor;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import kestrel.node.activity.Activity;
@@ -25,6 +26,7 @@ public record Overview(
     ClockReport clock,
     FinalityReport finality,
     List<Duty> duties,
+    Map<String, String> keyNames,
     long missedBlocks,
     Map<String, Long> peersByClient,
     long memberPeers,
@@ -56,6 +58,7 @@ public record Overview(
       long authoredBlocks,
       long missedBlocks,
       long missedVotes,
+      BigDecimal rewards,
       @Nullable StakeReport stake) {
 
     static final List<String> STANDINGS = List.of("voting", "silent", "lost_seat", "unelected");

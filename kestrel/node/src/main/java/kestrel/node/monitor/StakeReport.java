@@ -1,6 +1,7 @@
 package kestrel.node.monitor;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.Function;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;
@@ -16,5 +17,10 @@ public record StakeReport(String account, BigDecimal bonded, BigDecimal slashed,
     Reader NONE = (_, _) -> null;
 
     @Nullable StakeReport read(Key key, Function<byte[], byte @Nullable []> storage);
+
+    /** In tokens, what a block with these pages of events paid for being made. */
+    default BigDecimal rewardIn(List<byte[]> events) {
+      return BigDecimal.ZERO;
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import java.math.BigDecimal;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.Tenure;
 import kestrel.node.activity.Activity;
 import kestrel.node.config.Config;
+import kestrel.node.config.KeyNames;
 import kestrel.node.disk.DiskWait;
 import kestrel.node.divergence.DivergenceService;
 import kestrel.node.loop.Clock;
@@ -60,7 +62,8 @@ public record StatusCollector(
     DiskRoom diskRoom,
     StakeReport.Reader stakes,
     LostSeats lostSeats,
-    Supplier<List<Key>> silentKeys) {
+    Supplier<List<Key>> silentKeys,
+    KeyNames names) {
 
   private static final int SLOTS_LOOKED_AHEAD = 1_000;
 
@@ -169,6 +172,7 @@ public record StatusCollector(
         warnings.clockReport(),
         finality(now),
         duties(now.status(), slot, blocks),
+        names.read(),
         blocks.allMissed(),
         peers.stream().collect(groupingBy(StatusCollector::clientOf, TreeMap::new, counting())),
         peers.stream().filter(PeerSummary::member).count(),
@@ -363,6 +367,7 @@ public record StatusCollector(
                 blocks.authored().getOrDefault(key.key(), 0L),
                 blocks.missed().getOrDefault(key.key(), 0L),
                 participation.missedVotesOf(key.key()),
+                blocks.rewards().getOrDefault(key.key(), BigDecimal.ZERO),
                 stakeOf(key.key(), status.finalized().header())))
         .toList();
   }

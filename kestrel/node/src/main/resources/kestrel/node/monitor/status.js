@@ -79,6 +79,9 @@ function make(tag, attributes, ...children) {
 
 const fill = (id, ...children) => document.getElementById(id).replaceChildren(...children);
 const brief = (hex) => hex.slice(0, 10);
+let keyNames = {};
+const nameOf = (key) => keyNames[key] ?? brief(key);
+const namesOf = (keys) => keys.map(nameOf).join(", ");
 const faint = (text) => make("p", { class: "faint" }, text);
 const chart = (height, ...shapes) => make("svg", { viewBox: `0 0 ${WIDTH} ${height}` }, ...shapes);
 const duration = (millis) => (millis < 1000 ? `${millis} ms` : `${(millis / 1000).toFixed(2)} s`);
@@ -104,8 +107,8 @@ function countdown({ millisLeft }) {
 function founders({ heard, unheard, threshold }) {
   return [
     make("p", {}, `${heard.length} of ${heard.length + unheard.length} heard, of ${threshold} needed`),
-    faint(`Heard: ${heard.map(brief).join(" ") || "none"}`),
-    faint(`Not heard: ${unheard.map(brief).join(" ") || "none"}`),
+    faint(`Heard: ${namesOf(heard) || "none"}`),
+    faint(`Not heard: ${namesOf(unheard) || "none"}`),
   ];
 }
 
@@ -146,7 +149,7 @@ function tally({ kind, targets, missing }, { members, threshold }) {
   const backing = targets
     .slice(0, 4)
     .map((each) => `${each.members} for #${each.number} ${brief(each.hash)}`);
-  const absent = missing.slice(0, 5).map(brief).join(" ") + (missing.length > 5 ? " …" : "");
+  const absent = namesOf(missing.slice(0, 5)) + (missing.length > 5 ? " …" : "");
   return make(
     "div",
     {},
@@ -221,16 +224,23 @@ function duties(now) {
     nextSlot === null
       ? "not soon"
       : `in ${Math.round(((nextSlot - now.slot) * now.slotMillis + (now.launch?.millisLeft ?? 0)) / 1000)} s`;
-  const rows = now.duties.map((duty) => [
+  const tokens = (amount) => `${amount.toLocaleString("en", { maximumSignificantDigits: 7 })} ${now.chain?.token ?? ""}`;
+  // Among a hundred keys, those that need looking at come first.
+  const urgency = (duty) => ["lost its seat", "silent", "voting", "not elected"].indexOf(state(duty));
+  const sorted = now.duties.toSorted((a, b) => urgency(a) - urgency(b) || nameOf(a.key).localeCompare(nameOf(b.key)));
+  const rows = sorted.map((duty) => [
     brief(duty.key),
+    keyNames[duty.key] ?? "",
     state(duty),
     duty.trusted ? "trusted" : "untrusted",
-    duty.stake ? `${duty.stake.bonded.toLocaleString("en")} ${now.chain?.token ?? ""}` : "none",
+    duty.stake ? tokens(duty.stake.bonded) : "none",
+    tokens(duty.rewards),
     `${duty.authoredBlocks} of ${duty.authoredBlocks + duty.missedBlocks}`,
+    duty.missedVotes,
     next(duty),
   ]);
   return [
-    table(["Key", "State", "Log", "Stake", "Blocks", "Next"], rows),
+    table(["Key", "Name", "State", "Log", "Stake", "Rewards", "Blocks", "Missed votes", "Next"], rows),
     faint(`Missed since the start: ${now.missedBlocks} blocks, ${now.participation.missedVotes} votes`),
   ];
 }
@@ -266,6 +276,7 @@ function peers({ peers: { identity, sharedIdentity, connected, unreached }, peer
 
 function show(now) {
   const { finality, recent } = now;
+  keyNames = now.keyNames;
   document.title = `${now.name}: #${finality.finalized.number}, ${now.condition}`;
   showCondition(now.condition, CONDITIONS[now.condition]?.(now) ?? [titleOf(now.condition), now.advice]);
   fill("name", `${now.name}, version ${now.version}, on ${now.chain?.name ?? ""} (${brief(now.genesis)})`);

@@ -19,9 +19,11 @@ import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
+import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.ClaimMessage.Admitted;
 import kestrel.protocol.pair.ClaimMessage.Overtaken;
 import kestrel.protocol.pair.Reply;
+import kestrel.protocol.pair.SignerMessage;
 import kestrel.protocol.pair.SignerMessage.Answer;
 import kestrel.protocol.pair.SignerMessage.AskVotes;
 import kestrel.protocol.pair.SignerMessage.Keys;
@@ -65,6 +67,40 @@ class PairClaimsTest {
     assertThat(story.toSigner(Admitted.class))
         .map(Admitted::claim)
         .isEqualTo(story.signer().term.later());
+  }
+
+  @Test
+  void aKeyThatComesInTheSameRunDoesNotResumeButIsAdmitted() {
+    beAdmitted();
+    tellKeys();
+    tellKeys(key);
+    story.idle(8, 1, 2, 3);
+    assertThat(story.isVoting()).isFalse();
+
+    story.workUntilVoting();
+    assertThat(story.keyState().tenure()).isEqualTo(Tenure.ADMITTED);
+  }
+
+  @Test
+  void theBlocksAboveTheFinalizedOneAreReadAgainForAKeyThatComes() {
+    beAdmitted();
+    story.claimElsewhere();
+    story.prevote(story.nextBlock(), 1, 2, 3);
+    ClaimMessage.Read answered = story.toSigner(ClaimMessage.Read.class).getLast();
+
+    tellKeys(key, story.set.member(1));
+
+    assertThat(story.toSigner(ClaimMessage.Read.class))
+        .filteredOn(read -> read.values().equals(answered.values()))
+        .hasSize(2);
+  }
+
+  private void tellKeys(Key... held) {
+    story.fromSigner(
+        new SignerMessage.Keys(
+            story.genesis.hash(),
+            new Challenge(4, 4),
+            Stream.of(held).map(each -> new SignerMessage.Keys.Trust(each, true)).toList()));
   }
 
   @Test

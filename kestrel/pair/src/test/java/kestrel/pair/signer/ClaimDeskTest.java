@@ -36,6 +36,7 @@ import kestrel.protocol.pair.Wish;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.Term;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
@@ -44,8 +45,10 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.FollowedSetFile;
+import kestrel.signer.KeyChange;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
+import kestrel.signer.SigningHistory;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -366,6 +369,61 @@ class ClaimDeskTest {
     }
 
     assertThat(heard.get(A)).filteredOn(Drawn.class::isInstance).hasSizeBetween(4, 5);
+  }
+
+  @Test
+  void onlyANodeThatHasOfferedKeepsItsRunWhenAKeyComesAnew() throws SignerException {
+    say(A, Start.OFFER);
+    Challenge run = last(A, Keys.class).run();
+    heard.forEach(List::clear);
+
+    comeAnew();
+
+    assertThat(keysToldTo(A)).extracting(Keys::run).containsExactly(run, run);
+    assertThat(keysToldTo(A)).extracting(told -> told.keys().size()).containsExactly(0, 1);
+    assertThat(keysToldTo(B)).singleElement().matches(told -> told.keys().size() == 1);
+    assertThat(last(B, Keys.class).run()).isNotEqualTo(run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallGivesANodeANewRunUnlessItsNewKeyHasBeenAdmitted(boolean isAdmitted)
+      throws SignerException {
+    say(A, Start.OFFER);
+    Claim earlier = draw(A, 20);
+    comeAnew();
+    pass(PARAMS.gossipMillis());
+    Challenge run = last(A, Keys.class).run();
+
+    say(A, new Admitted(KEY, isAdmitted ? draw(A, 30) : earlier));
+    pass(4 * PARAMS.unitMillis());
+
+    assertThat(last(A, Keys.class).run().equals(run)).isEqualTo(isAdmitted);
+  }
+
+  @Test
+  void soDoesItsNextConnection() throws SignerException {
+    say(A, Start.OFFER);
+    comeAnew();
+    Challenge run = last(A, Keys.class).run();
+
+    connect(A);
+
+    assertThat(last(A, Keys.class).run()).isNotEqualTo(run);
+  }
+
+  /** The key is given a history that adds to its log. */
+  private void comeAnew() throws SignerException {
+    SigningLog later = SigningLog.empty(KEY, true).withSlots(5, List.of());
+    SigningHistory history =
+        new SigningHistory(GENESIS.hash(), List.of(new SigningHistory.Entry(later, true)));
+    signer.begin(timerMillis);
+    signer.change(new KeyChange.Add(List.of(SEED), history));
+    tellProgress(A);
+  }
+
+  private List<Keys> keysToldTo(int node) {
+    return heard.get(node).stream().filter(Keys.class::isInstance).map(Keys.class::cast).toList();
   }
 
   private Claim admit(int node, long base) throws SignerException {
