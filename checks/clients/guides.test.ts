@@ -89,8 +89,10 @@ describe("a reader of the guides to operating and upgrading", () => {
       cp node.toml ordo.toml
       sed 's|"data"|"../../full/data"|; s|../up/|../|' ../../full/node.toml > kestrel.toml
       echo 'validator.keys = "keys"' >> kestrel.toml`);
-    await terminal.run(operating.block("kestrel switch"));
+    const keys = new Guide("docs/keys.md");
+    await terminal.run(keys.block("kestrel switch"));
     assert.match(await terminal.run("kestrel keys list --config kestrel.toml"), /0x[0-9a-f]{64}/);
+    keys.assertFollowed();
     operating.assertFollowed();
   });
 });

@@ -46,7 +46,6 @@ describe("four organisations that have only the archives", () => {
       "kestrel validator status ${ACCOUNT[delta]} --rpc 127.0.0.14:9944",
       /Free +750(\.000\d+)? HBR/,
     );
-    guide.assertFollowed();
 
     for (const host of ["127.0.0.11", "127.0.0.14"]) {
       const ask = (method: string) =>
@@ -82,7 +81,6 @@ describe("four organisations that have only the archives", () => {
   });
 
   test("one moves its key to another machine under load, though both are killed midway", async () => {
-    const moving = new Guide("docs/keys.md");
     const read = (path: string) => readFileSync(`${outside.folder}/${path}`, "utf8");
     const metrics = (host: number) =>
       `curl --silent 127.0.0.${host}:9615/metrics | grep ^kestrel_key_`;
@@ -91,7 +89,7 @@ describe("four organisations that have only the archives", () => {
     const start = (name: string) =>
       `kestrel run --config ${name}/node.toml >> ${name}/node.log 2>&1 &`;
 
-    await terminal.run(moving.block("mkdir annex"));
+    await terminal.run(guide.block("mkdir annex"));
     await terminal.run(`kestrel validator transfer ${person("till").id} 5000 --account acme/account.pem --rpc 127.0.0.12:9944
       node '${ROOT}checks/dist/clients/steady-payer.js' 127.0.0.12:9944 till &`);
     await terminal.repeat("curl --silent 127.0.0.15:9615/health", /"no_keys"/);
@@ -99,14 +97,14 @@ describe("four organisations that have only the archives", () => {
     // The old machine dies once the key has stopped there, and before anything is written out.
     await terminal.run(`kestrel history export --config acme/node.toml --key $KEY --file /dev/null
       ${kill("acme.node.toml")}`);
-    await terminal.run(moving.block("keys remove"));
+    await terminal.run(guide.block("keys remove"));
     await terminal.run(start("acme"));
     // The new one dies as the key claims its place.
-    await terminal.run(`${moving.block("keys import")}${kill("annex.node.toml")}`);
+    await terminal.run(`${guide.block("keys import")}${kill("annex.node.toml")}`);
     assert.match(read("annex/node.log"), /The key 0x\w+ has been added/);
     await terminal.run(start("annex"));
-    await terminal.repeat(moving.block("keys import"), /0x/);
-    moving.assertFollowed();
+    await terminal.repeat(guide.block("keys import"), /0x/);
+    guide.assertFollowed();
 
     await terminal.repeat(metrics(15), /kestrel_key_rewards_tsr_total\{.*\} (?!0\.0\n)/);
     assert.match(await terminal.run(metrics(15)), /kestrel_key_slashed_tsr\{.*\} 0\.0\n/);

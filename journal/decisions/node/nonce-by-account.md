@@ -33,6 +33,8 @@ It now judges every answer at the end, and requires that each came. A first atte
 ## What is left
 
 Only candidates are asked. In a network of hundreds, the replacement's peers seldom include the old keeper. Gossip then brings what is ready to run, but not a payment that waits for funds or behind a gap. `rpc.keepers` remains the cure for that.
+No better question can close that. Take two runs that differ only in whether one node, which the replacement does not ask, keeps such a payment. The replacement has no disk, and gets the same messages in both, so it gives the same nonce.
+A cure must therefore ask every node, or limit who may be a keeper to those that a replacement can work out. Named keepers do the second. Keepers drawn by account from the members would too, but would put every copy on the validators, and that was not built.
 A submission asks nobody, so a new machine may still accept a rival of what its forerunner accepted, from a client that did not ask it for the nonce.
 
 ## For a redesign of the pool

@@ -71,9 +71,10 @@ class PairClaimsTest {
 
   @Test
   void aKeyThatComesInTheSameRunDoesNotResumeButIsAdmitted() {
-    beAdmitted();
     tellKeys();
+    story.work(3);
     tellKeys(key);
+    story.signer().tellTerms(Claim.ZERO);
     story.idle(8, 1, 2, 3);
     assertThat(story.isVoting()).isFalse();
 
