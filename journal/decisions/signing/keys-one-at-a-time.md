@@ -44,8 +44,6 @@ We first tried to do all that in the signer, by calling the log untrusted and re
 
 All of the 11 s was PBKDF2, at 600,000 iterations for each file's own salt. Files under one password gain nothing from different salts, since a guess that opens one opens all. They now share one, and each is still a file that OpenSSL and 0.2.0 read. Fewer iterations would have weakened them, and one file for all keys would have been a new format.
 
-FIGURES
-
 ## What went wrong, and what found it
 
 - A key whose log an import changed was first left out of one Keys, for every node. One that had just been given a new run took that short list for good. A tester met it on real processes. The simulator had not, since all its nodes make the offer.
@@ -55,4 +53,4 @@ FIGURES
 ## Tests
 
 `LiveKeysTest` fails each disk of both machines at each operation of a move, with a mirror each and with a shared one. `KeysThatComeTest`, `PairClaimsTest` and `ClaimDeskTest` have the rules, and `KeyChangesTest` whole nodes. With 15 of the rules taken out at once, the tests of 14 failed, and the last is the one above.
-The simulator's fault `key-changes` starts most processes without their keys, so every other fault also falls on a key that comes. SIMS
+The simulator's fault `key-changes` starts most processes without their keys, so every other fault also falls on a key that comes.
