@@ -2,6 +2,7 @@ package kestrel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import kestrel.protocol.vote.VoteKind;
 import java.util.List;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
@@ -36,7 +37,7 @@ class LeafTest {
 
     assertThat(toldTo(first).takes()).isEqualTo(Portion.ALL);
     assertThat(toldTo(second).takes()).isEqualTo(Portion.VOTES);
-    assertThat(toldTo(first).isFed()).isTrue();
+    assertThat(toldTo(first).isFed()).as("neither has delivered yet").isFalse();
     assertThat(wantedOf(first)).isEqualTo(Wants.EVERYTHING);
     assertThat(wantedOf(second).members()).isEqualTo(MemberMask.EVERYBODY);
   }
@@ -73,9 +74,10 @@ class LeafTest {
   @Test
   void onceFedItKeepsThreeWitnessesAndQuietsTheRestButThoseThatAsk() {
     List<PeerId> others = List.of(other(1), other(2), other(3), other(4), other(5));
-    parent(0, Portion.ALL);
+    beFed();
 
-    assertThat(others).filteredOn(peer -> !toldTo(peer).isQuiet()).hasSize(3);
+    // The member whose prevote was the sample may be the third.
+    assertThat(others).filteredOn(peer -> !toldTo(peer).isQuiet()).hasSizeBetween(2, 3);
     assertThat(others).allMatch(peer -> wantedOf(peer).members().equals(MemberMask.NOBODY));
     assertThat(others).allMatch(peer -> wantedOf(peer).offers() != toldTo(peer).isQuiet());
 
@@ -88,7 +90,7 @@ class LeafTest {
   @Test
   void aSilentParentIsDroppedForTheMeshAndNotAskedAgainSoon() {
     PeerId other = other(1);
-    PeerId parent = parent(0, Portion.ALL);
+    PeerId parent = beFed();
 
     story.pass(400);
     story.hear(other, story.atGenesis);
@@ -104,9 +106,9 @@ class LeafTest {
   @Test
   void aRoundThatStandsStillBringsTheMeshBackThoughTheParentTalks() {
     PeerId other = other(1);
-    PeerId parent = parent(0, Portion.ALL);
+    PeerId parent = beFed();
 
-    for (int i = 0; i < 40; i++) {
+    for (int i = 0; i < 41; i++) {
       story.hear(parent, hub(Portion.ALL));
       story.pass(200);
     }
@@ -183,6 +185,23 @@ class LeafTest {
     parent(0, Portion.ALL);
 
     assertThat(story.sentTo(older, Tree.class)).isEmpty();
+  }
+
+  /** A peer's own prevote comes, the parent brings the whole round in time, and the round ends. */
+  private PeerId beFed() {
+    PeerId parent = parent(0, Portion.ALL);
+    PeerId voter = story.member(1);
+    story.hear(voter, story.atGenesis);
+    story.pass(100);
+    story.hear(voter, story.prevotes(1));
+    story.hear(parent, story.prevotes(0, 1, 2));
+    story.verify();
+    story.pass(300);
+    story.hear(parent, story.votes(VoteKind.PRECOMMIT, story.firstRound, 0, 1, 2));
+    story.verify();
+    story.pass(100);
+    assertThat(toldTo(parent).isFed()).isTrue();
+    return parent;
   }
 
   private PeerId parent(int member, Portion share) {

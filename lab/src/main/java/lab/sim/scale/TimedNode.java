@@ -2,6 +2,7 @@ package lab.sim.scale;
 
 import static java.util.Objects.requireNonNull;
 
+import kestrel.protocol.wire.Tree;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,6 +68,8 @@ final class TimedNode implements Reasons {
   private final Map<Transaction, Long> submittedMicros = new HashMap<>();
   private final Map<Hash, Integer> hops = new HashMap<>();
   private final Set<Hash> built = new HashSet<>();
+  private final Map<PeerId, Tree> told = new HashMap<>();
+  private final Set<PeerId> roots = new HashSet<>();
   private long tickMillis = Long.MAX_VALUE;
   private boolean isOffline;
   private TreePlace place = TreePlace.NOWHERE;
@@ -126,11 +129,21 @@ final class TimedNode implements Reasons {
   }
 
   private void send(PeerId peer, Message message) {
-    if (!(treachery() instanceof Treachery treachery)) {
+    if (message instanceof Tree tree) {
+      told.put(peer, tree);
+    }
+    if (!(treachery() instanceof Treachery treachery && isInTreeWith(peer))) {
       uplink.send(peer, message);
     } else if (treachery.spoil(message, cluster.conditions.validators) instanceof Message spoilt) {
       timeline.at(timeline.now() + treachery.delayMicros(spoilt), () -> uplink.send(peer, spoilt));
     }
+  }
+
+  private boolean isInTreeWith(PeerId peer) {
+    Tree ours = told.getOrDefault(peer, Tree.NONE);
+    return ours.gives() != Tree.Portion.NOTHING
+        || ours.takes() != Tree.Portion.NOTHING
+        || (ours.role() == Tree.Role.ROOT && roots.contains(peer));
   }
 
   private @Nullable Treachery treachery() {
@@ -182,6 +195,8 @@ final class TimedNode implements Reasons {
     switch (message) {
       case Announce announce -> hops.putIfAbsent(announce.header().hash(), itsHops);
       case Votes votes -> meter.count("vote signatures in", votes.signatures().size());
+      case Tree tree when tree.role() == Tree.Role.ROOT -> roots.add(received.peer());
+      case Tree _ -> roots.remove(received.peer());
       case Missing _ -> meter.count("blocks with gaps", 1);
       case Blocks blocks ->
           meter.count(

@@ -2,6 +2,7 @@ package kestrel.engine.gossip;
 
 import static java.util.Objects.requireNonNull;
 
+import kestrel.protocol.wire.Tree;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -63,6 +64,7 @@ public final class AdmissionQueue {
   private final Timer timer;
   private int waiting;
   private int outstanding;
+  private long admittedMillis = Long.MIN_VALUE / 2;
 
   /** The priority of the last transaction that the next blocks can take. */
   private long stockPriority;
@@ -148,20 +150,46 @@ public final class AdmissionQueue {
       timer.at(nextOfferMillis - CHECK_MILLIS);
       return;
     }
+    long dueMillis = admittedMillis + context.params.gossipMillis() / 100;
+    if (carriesForOthers() && waiting < BATCH && context.now() < dueMillis) {
+      timer.at(dueMillis);
+      return;
+    }
+    List<Transaction> batch = new ArrayList<>();
     while (nextInTurn() instanceof PeerId peer) {
       Line line = requireNonNull(lines.remove(peer));
-      List<Transaction> batch = new ArrayList<>();
       while (batch.size() < BATCH && isReady(line)) {
         batch.add(line.waiting.removeFirst().transaction);
         line.bytes -= OVERHEAD_BYTES + batch.getLast().encodedLength();
+        waiting--;
       }
       if (!line.waiting.isEmpty()) {
         lines.putLast(peer, line);
       }
-      waiting -= batch.size();
-      outstanding += batch.size();
-      context.emit(new Effect.Admit(batch));
+      // A root has one or two from each of twenty peers.
+      if (!carriesForOthers() || batch.size() == BATCH) {
+        admit(batch);
+      }
     }
+    admit(batch);
+  }
+
+  private void admit(List<Transaction> batch) {
+    if (!batch.isEmpty()) {
+      admittedMillis = context.now();
+      outstanding += batch.size();
+      context.emit(new Effect.Admit(List.copyOf(batch)));
+      batch.clear();
+    }
+  }
+
+  /** N17.3: payments wait for this node on their way, and it has time to spare. */
+  private boolean carriesForOthers() {
+    return context.place.role() != Tree.Role.LEAF;
+  }
+
+  private boolean givesWayToImport() {
+    return context.load.isImporting() && !carriesForOthers();
   }
 
   /** Sets the room and the least priority by what has arrived. Offers prove nothing (N14). */
@@ -192,7 +220,7 @@ public final class AdmissionQueue {
   }
 
   private @Nullable PeerId nextInTurn() {
-    if (lines.isEmpty() || outstanding >= (context.load.isImporting() ? 1 : WINDOW)) {
+    if (lines.isEmpty() || outstanding >= (givesWayToImport() ? 1 : WINDOW)) {
       return null;
     }
     return lines.entrySet().stream()
@@ -204,6 +232,6 @@ public final class AdmissionQueue {
 
   private boolean isReady(Line line) {
     return !line.waiting.isEmpty()
-        && (line.waiting.getFirst().isReport || !context.load.isImporting());
+        && (line.waiting.getFirst().isReport || !givesWayToImport());
   }
 }

@@ -37,9 +37,10 @@ public final class VoteGossip {
   private static final long MAX_TREE_MILLIS = 10;
 
   /**
-   * For one peer and ballot: the votes that it has or has been sent, and those that it was shown.
+   * For one peer and ballot: the votes that it has or has been sent, those that it was shown, and
+   * those that it has sent.
    */
-  private record Known(BitSet has, BitSet shown) {}
+  private record Known(BitSet has, BitSet shown, BitSet supplied) {}
 
   private enum Occasion {
     /** Only signatures that the peer is waiting for. */
@@ -98,6 +99,7 @@ public final class VoteGossip {
       BitSet included = BitSet.valueOf(message.included());
       theirs.has.or(BitSet.valueOf(message.have()));
       theirs.has.or(included);
+      theirs.supplied.or(included);
       if (!context.treePeers().isEmpty() && !included.isEmpty()) {
         noteHandedIn(peer, message.ballot(), included);
       }
@@ -123,10 +125,18 @@ public final class VoteGossip {
     return handedIn.getOrDefault(ballot, NONE).get(member);
   }
 
-  /** Whether the peer is known to have this member's vote, or a quorum of its like. */
-  public boolean hasShown(Peer peer, Ballot ballot, int member) {
-    return known.getOrDefault(peer, Map.of()).get(ballot) instanceof Known theirs
-        && (theirs.has.get(member) || theirs.has.cardinality() >= context.currentSet().threshold());
+  /**
+   * Whether the peer has sent this member's vote, or a quorum of its like. Its bitmap counts only for
+   * those that this node had shown it, since a bitmap costs a liar nothing.
+   */
+  public boolean hasSupplied(Peer peer, Ballot ballot, int member) {
+    if (!(known.getOrDefault(peer, Map.of()).get(ballot) instanceof Known theirs)) {
+      return false;
+    }
+    BitSet all = (BitSet) theirs.has.clone();
+    all.and(theirs.shown);
+    all.or(theirs.supplied);
+    return all.get(member) || all.cardinality() >= context.currentSet().threshold();
   }
 
   public void receive(Peer peer, WantVotes want) {
@@ -375,6 +385,6 @@ public final class VoteGossip {
   private Known knownTo(Peer peer, Ballot ballot) {
     return known
         .computeIfAbsent(peer, _ -> new HashMap<>())
-        .computeIfAbsent(ballot, _ -> new Known(new BitSet(), new BitSet()));
+        .computeIfAbsent(ballot, _ -> new Known(new BitSet(), new BitSet(), new BitSet()));
   }
 }

@@ -38,7 +38,11 @@ final class ParentJudge {
     int silentBeats;
     int timely;
     int late;
-    boolean wasLateLastRound;
+
+    /** A bit for each of the last eight rounds that had samples, set if it was late. */
+    int lateRounds;
+
+    boolean wasTimely;
 
     Conduct(long nowMillis) {
       this.sinceMillis = nowMillis;
@@ -131,7 +135,7 @@ final class ParentJudge {
         continue;
       }
       conducts.forEach((parent, conduct) -> {
-        if (votes.hasShown(parent, sample.ballot, sample.member)) {
+        if (votes.hasSupplied(parent, sample.ballot, sample.member)) {
           conduct.timely++;
         } else if (!isBusy) {
           conduct.late++;
@@ -149,12 +153,18 @@ final class ParentJudge {
     if (conduct.late + conduct.timely == 0) {
       return false;
     }
-    boolean wasLate = conduct.wasLateLastRound;
-    conduct.wasLateLastRound =
-        conduct.late >= LEAST_LATE_VOTES && 2 * conduct.late > conduct.timely;
+    boolean isLate = conduct.late >= LEAST_LATE_VOTES && 2 * conduct.late > conduct.timely;
+    conduct.lateRounds = (conduct.lateRounds << 1 | (isLate ? 1 : 0)) & 0xff;
+    conduct.wasTimely = !isLate && (conduct.wasTimely || conduct.timely > conduct.late);
     conduct.late = 0;
     conduct.timely = 0;
-    return wasLate && conduct.wasLateLastRound;
+    return (conduct.lateRounds & 0b11) == 0b11 || Integer.bitCount(conduct.lateRounds) >= 3;
+  }
+
+  /** Until one has shown that it delivers, the node keeps the mesh. So bad trees cost no time. */
+  boolean trustsAParent() {
+    return conducts.entrySet().stream()
+        .anyMatch(each -> each.getKey().tree.isParent() && each.getValue().wasTimely);
   }
 
   /** A node that is choosy is sent less, and may fetch what its parent never had room for. */

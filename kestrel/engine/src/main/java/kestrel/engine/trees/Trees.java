@@ -247,7 +247,7 @@ public final class Trees {
   }
 
   private boolean mayBeFed() {
-    return (isRoot || parents.first() != null)
+    return (isRoot || (parents.first() != null && judge.trustsAParent()))
         && !parents.hasLostOneSince(context.now() - context.units(WARY_UNITS))
         && context.followsVotes()
         && context.consensus.areKeysAtWork()
