@@ -2,11 +2,11 @@ package kestrel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import kestrel.protocol.vote.VoteKind;
 import java.util.List;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.protocol.block.RankedTransaction;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.HaveTransactions;

@@ -2,7 +2,6 @@ package lab.sim.scale;
 
 import static java.util.Objects.requireNonNull;
 
-import kestrel.protocol.wire.Tree;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +40,7 @@ import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Votes;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;

@@ -8,7 +8,10 @@ import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.Votes;
 import org.jspecify.annotations.Nullable;
 
-/** What a root or a hub does to all that it passes along the trees (N17). It goes on saying that all is well. */
+/**
+ * What a root or a hub does to all that it passes along the trees (N17). It goes on saying that all
+ * is well.
+ */
 enum Treachery {
   /** It passes on no vote and no transaction. */
   STALL,

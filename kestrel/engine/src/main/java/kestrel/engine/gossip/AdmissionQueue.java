@@ -2,7 +2,6 @@ package kestrel.engine.gossip;
 
 import static java.util.Objects.requireNonNull;
 
-import kestrel.protocol.wire.Tree;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +18,7 @@ import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.LastPlaces;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
 
@@ -231,7 +231,6 @@ public final class AdmissionQueue {
   }
 
   private boolean isReady(Line line) {
-    return !line.waiting.isEmpty()
-        && (line.waiting.getFirst().isReport || !givesWayToImport());
+    return !line.waiting.isEmpty() && (line.waiting.getFirst().isReport || !givesWayToImport());
   }
 }

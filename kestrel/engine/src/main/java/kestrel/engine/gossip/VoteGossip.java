@@ -126,8 +126,8 @@ public final class VoteGossip {
   }
 
   /**
-   * Whether the peer has sent this member's vote, or a quorum of its like. Its bitmap counts only for
-   * those that this node had shown it, since a bitmap costs a liar nothing.
+   * Whether the peer has sent this member's vote, or a quorum of its like. Its bitmap counts only
+   * for those that this node had shown it, since a bitmap costs a liar nothing.
    */
   public boolean hasSupplied(Peer peer, Ballot ballot, int member) {
     if (!(known.getOrDefault(peer, Map.of()).get(ballot) instanceof Known theirs)) {
