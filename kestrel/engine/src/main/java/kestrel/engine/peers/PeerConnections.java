@@ -1,6 +1,7 @@
 package kestrel.engine.peers;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,6 +19,8 @@ import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.Unreached;
+import kestrel.engine.validator.KeyState;
+import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Feature;
@@ -30,12 +33,14 @@ import org.jspecify.annotations.Nullable;
 /** Opens, greets and closes connections (N1, N3, N5). */
 public final class PeerConnections {
   private static final long GREETING_MILLIS = 10_000;
+  private static final int IDLE_TREE_LINK_UNITS = 3;
   private static final int SILENT_UNITS = 2;
   private static final long SILENT_EXTRA_MILLIS = 2000;
 
   /** While finality lags a silent peer may only be busy, and greeting it again is more work. */
   private static final int LENIENCE = 3;
 
+  private static final String NEW_KEYS = "this node has new keys to show";
   private static final long FAREWELL_MILLIS = 1000;
   private static final long OLDER_CONNECTION_MILLIS = 5000;
   private static final long BAN_MILLIS = 60_000;
@@ -100,7 +105,8 @@ public final class PeerConnections {
     } else if (bans.get(peer.identity) instanceof Ban ban && ban.untilMillis > context.now()) {
       close(peer, ban.reason);
     } else if (outlivesDuplicates(peer)) {
-      context.send(peer, hello(connection.local()));
+      peer.shownProofs = proofsToShow();
+      context.send(peer, hello(connection.local(), peer.shownProofs));
       context.send(peer, status);
       timer.after(GREETING_MILLIS);
     }
@@ -116,6 +122,36 @@ public final class PeerConnections {
   /** Dials once more though the address has led to a peer, since it may lead to others too. */
   public void dialAgain(Address address) {
     dialler.dialAgain(address);
+  }
+
+  /** N17: the peer has said that a root is at this address. */
+  public void dialRoot(String text, Peer namer) {
+    if (Address.parse(text) instanceof Address address
+        && address.isDiallable()
+        && (book.knows(text) || namer.account.afford(Budget.ADDRESSES, 1))) {
+      book.hear(text, null, null, namer.origin.isPrivate());
+      dialler.dialForTrees(address);
+    }
+  }
+
+  /** N17: it may turn out to be a near hub. */
+  public void dialAnyMember() {
+    dialler.dialAnyMember();
+  }
+
+  /** N5 and N5.1 keep some addresses from some peers. */
+  public boolean mayName(String address, Peer reader) {
+    return book.mayName(address, reader.origin);
+  }
+
+  public void closeIdleTreeLinks() {
+    for (Peer peer : context.peers()) {
+      if (peer.standing == Peer.Standing.FOR_TREES
+          && !peer.tree.isInUse()
+          && context.now() - peer.connectedMillis >= context.units(IDLE_TREE_LINK_UNITS)) {
+        close(peer, "the trees have no use for it");
+      }
+    }
   }
 
   public void stopWanting(Address address) {
@@ -283,11 +319,45 @@ public final class PeerConnections {
     whenGone.accept(peer);
   }
 
-  /** Proofs are shown only in a Hello (N3), so the peers that got the old ones are met again. */
+  /**
+   * Proofs are shown only in a Hello (N3). A node that had no key loses no vote by meeting all its
+   * peers again at once.
+   */
   public void prove(List<Hello.Proof> proofs) {
+    boolean areFirst = context.settings.proofs().isEmpty() && !proofs.isEmpty();
     context.settings = context.settings.withProofs(proofs);
-    List.copyOf(context.connections.values())
-        .forEach(peer -> close(peer, "this node has new keys to show"));
+    if (areFirst) {
+      List.copyOf(context.connections.values()).forEach(peer -> close(peer, NEW_KEYS));
+    }
+  }
+
+  /** N3: before a launch, a proved key is taken for one that will vote. */
+  private List<Hello.Proof> proofsToShow() {
+    if (context.consensus.clock().slot() >= 0) {
+      return context.settings.proofs();
+    }
+    Set<Key> trusted =
+        context.consensus.keyStates().stream()
+            .filter(KeyState::trusted)
+            .map(KeyState::key)
+            .collect(toSet());
+    return context.settings.proofs().stream().filter(own -> trusted.contains(own.key())).toList();
+  }
+
+  /** N3: one at a time, so that the keys which are voting lose nothing by it. */
+  private void meetOneAgainIfMisled() {
+    List<Hello.Proof> proofs = proofsToShow();
+    context.peers().stream()
+        .filter(peer -> !peer.shownProofs.equals(proofs))
+        .filter(peer ->
+            room.knownSets()
+                .anyMatch(set -> provesMember(proofs, set) != provesMember(peer.shownProofs, set)))
+        .findFirst()
+        .ifPresent(peer -> close(peer, NEW_KEYS));
+  }
+
+  private static boolean provesMember(List<Hello.Proof> proofs, ValidatorSet set) {
+    return proofs.stream().anyMatch(proof -> set.contains(proof.key()));
   }
 
   public void advance() {
@@ -297,6 +367,7 @@ public final class PeerConnections {
     if (silenceTimer.fires()) {
       silenceTimer.after(context.params.gossipMillis());
       context.peers().forEach(this::countSilence);
+      meetOneAgainIfMisled();
     }
     dialler.advance();
   }
@@ -347,18 +418,14 @@ public final class PeerConnections {
         .toList();
   }
 
-  private Hello hello(Address local) {
+  private Hello hello(Address local, List<Hello.Proof> proofs) {
     NetworkSettings settings = context.settings;
     Address address = settings.advertise() == null ? local : settings.advertise();
     boolean isHidden =
         !book.pins.admitsOthers || (settings.advertise() == null && !settings.discovery());
     Hash genesisHash = context.consensus.genesis().hash();
     return new Hello(
-        Hello.VERSION,
-        genesisHash,
-        settings.client(),
-        isHidden ? "" : address.toString(),
-        settings.proofs());
+        Hello.VERSION, genesisHash, settings.client(), isHidden ? "" : address.toString(), proofs);
   }
 
   /** N1: both ends come to keep the same one of two connections, without a word about it. */
@@ -389,7 +456,9 @@ public final class PeerConnections {
 
   private void admit(Peer peer) {
     Peer.Standing place = room.placeFor(peer);
-    if (place == Peer.Standing.LEAVING) {
+    if (place == Peer.Standing.LEAVING && room.hasTreePlace(peer)) {
+      place = Peer.Standing.FOR_TREES;
+    } else if (place == Peer.Standing.LEAVING) {
       Peer victim = room.victimFor(peer);
       if (victim == null) {
         sendAddresses(peer);

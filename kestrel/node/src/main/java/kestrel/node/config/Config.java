@@ -54,6 +54,7 @@ public record Config(
       int maxPeers,
       int validatorPeers,
       boolean discovery,
+      boolean trees,
       boolean followVotes) {
 
     /** Where a node that knows nothing yet can begin. */
@@ -83,6 +84,7 @@ public record Config(
           table.number("max_peers", 25, 1, 1_000),
           table.number("validator_peers", 10, 1, 100),
           table.flag("discovery", true) && !pinnedOnly,
+          table.flag("trees", true),
           // On, a full node always receives votes, so `status` can say whose are missing. Off,
           // since that costs it a validator's traffic of votes, and justifications are enough for
           // it to finalize. Neither gain nor cost was measured on a full node. Turn it on for a
@@ -153,6 +155,10 @@ public record Config(
       Path mirror,
       boolean autoResume,
       @Nullable SignerContact signer) {
+    public boolean hasPlaceForKeys() {
+      return keys != null || seedFile != null;
+    }
+
     static Validator from(TomlTable table, Path data) {
       Path chosen = table.optionalPath("mirror");
       Path mirror = chosen != null ? chosen : defaultMirror();
@@ -353,6 +359,11 @@ public record Config(
   /** R4: where a running node says at which {@code host:port} it serves its operator. */
   public Path operatorAddressFile() {
     return data.resolve("operator-address");
+  }
+
+  /** Where a running node or signer says how its keys are changed. It holds a secret. */
+  public Path keyPortFile() {
+    return data.resolve("key-port");
   }
 
   /** R5.4. A full node has it too. */
