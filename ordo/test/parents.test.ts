@@ -12,6 +12,7 @@ import { toBitmap } from "../src/network/members.js";
 import { Peer } from "../src/network/peer.js";
 import { Samples } from "../src/network/samples.js";
 import { Trees } from "../src/network/trees.js";
+import { keyOf } from "../src/network/votes.js";
 import { FULL_PRESET } from "./program.js";
 import { FAST_PRESET, member } from "./testnet.js";
 
@@ -44,7 +45,12 @@ function start(context: TestContext, ...sayings: object[]) {
     Object.defineProperty(peer, "silentMillis", { value: 0, writable: true });
     const greeting = { keys: [keys[index + 1]], features: [] };
     const known = { greeting, origin: keys[index + 1], isMember: true, status: { round: 1 } };
-    return Object.assign(peer, { ...known, roundTripMillis: 3, says: { roots: [], ...says } });
+    return Object.assign(peer, {
+      ...known,
+      wasTimely: true,
+      roundTripMillis: 3,
+      says: { roots: [], ...says },
+    });
   });
   const scout = context.mock.fn((_: { address: string }[]) => undefined);
   const peers = Object.assign(new EventEmitter(), { connected: new Set(all), isFed: false, scout });
@@ -153,7 +159,7 @@ function sharesAfterRounds(context: TestContext, count: number, shown: bigint[],
   pass(T);
   for (let round = 0; round < count; round++) {
     for (let index = 3n; index <= 8n; index++) show(all[Number(index) - 1], 0n, 1n << index);
-    shown.forEach((members, index) => show(all[index], members));
+    shown.forEach((members, index) => show(all[index], members, members));
     pass(T / 5, { roundsEnd: false });
     pass(T / 10);
   }
@@ -165,6 +171,37 @@ test("a parent is dropped if it is late with a third of the samples, in two roun
   assert.deepEqual(sharesAfterRounds(context, 1, [0n, 0n]), [1, 1]);
   assert.deepEqual(sharesAfterRounds(context, 2, [four, three]), [1, 0]);
   assert.deepEqual(sharesAfterRounds(context, 2, [0n, quorumOfOthers]), [0, 1]);
+});
+
+test("it is fed only by parents that send in time, and drops one that is late now and then", (context) => {
+  const { all, peers, pass, show, shares, ballot } = start(context, HUB, {}, {}, {});
+  const [parent, samples] = [all[0], 0b11100n];
+  parent.wasTimely = false;
+  pass(T);
+  function isFedAfter(sent: bigint, { shownToIt = 0n, millis = T / 5 } = {}): boolean {
+    for (const index of [2n, 3n, 4n]) show(all[Number(index) - 1], 0n, 1n << index);
+    show(parent, samples, sent);
+    parent.knownVotes.set(keyOf(ballot().round, PREVOTE, ZERO_HASH, 0), {
+      has: 0n,
+      shown: shownToIt,
+    });
+    pass(millis, { roundsEnd: false });
+    pass(T / 10);
+    return peers.isFed;
+  }
+  const quickly = { millis: 0 };
+  assert.deepEqual(
+    [peers.isFed, isFedAfter(0n, quickly), isFedAfter(samples, quickly)],
+    [false, false, true],
+  );
+  const rounds = [
+    isFedAfter(0n),
+    isFedAfter(0n, { shownToIt: samples }),
+    isFedAfter(0n),
+    isFedAfter(samples),
+  ];
+  assert.deepEqual([rounds, shares()[0]], [[false, true, false, true], 2]);
+  assert.deepEqual([isFedAfter(0n), shares()[0]], [false, 0]);
 });
 
 test("votes that were asked for count against a parent only if they came", (context) => {

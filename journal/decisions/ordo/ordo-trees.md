@@ -27,6 +27,8 @@ These came from reading it against Ordo's gossip, and the spec has them now.
 | By our estimate, a quarter of the leaves have fewer than two near hubs among their peers | A leaf dials one member in each U, and closes what is of no use |
 | Status would be a third of a leaf's packets | To a quiet peer it goes with the prevote |
 
+A leaf is fed only once a parent has been timely. Where a round ends within T/5, as in one data centre, no sample ever comes due. So at a round's end Ordo credits a parent with those that it has sent already.
+
 **A wrong guess.** A test kept a leaf fed while its parents withheld every vote. We blamed fetched justifications, and added a rule. But a justification moves no round: the test's other peer was passing the votes on. The rule was removed.
 
 Two things in Ordo had assumed the mesh. Its bound on one peer's unvalidated transactions was 512, an eighth of a second of the whole network's, so the first parent has eight peers' worth.

@@ -67,6 +67,7 @@ export class Parents {
       this.onLoss();
     }
     peer.takes = peer.given = 0;
+    peer.wasTimely = false;
     this.asked = this.asked.filter((it) => it !== peer);
     this.shunnedToTimer.set(peer.origin, clock.timer + shunnedUnits * slots.U);
   }

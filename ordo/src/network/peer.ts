@@ -103,6 +103,8 @@ export class Peer extends Link {
   /** The share that this node asks of it, and as much of that as it gives. With any, it is a parent. */
   takes = 0;
   given = 0;
+  /** As a parent, in the last round in which it was judged. */
+  wasTimely = false;
   isWitness = false;
   /** This node's last Wants asked it for transactions of any priority. */
   isWantedWhole = false;

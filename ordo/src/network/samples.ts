@@ -13,8 +13,11 @@ import type { Message } from "./messages.js";
 import { ALL, type Parents } from "./parents.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
+import { keyOf } from "./votes.js";
 
-const [LEAST_LATE, LATE_ROUNDS, LEAST_FETCHED] = [3, 2, 16];
+const [LEAST_LATE, LEAST_FETCHED] = [3, 16];
+/** A parent goes once it has been late in two rounds running, or in so many of the last few. */
+const [LATE_ROUNDS, LAST_ROUNDS] = [3, 8];
 /** A node that gets no votes lags, so samples of so many later rounds count too. */
 const ROUNDS_AHEAD = 4;
 /** Of one parent's, in those rounds. */
@@ -23,22 +26,23 @@ const [MAX_TARGETS, MAX_JUDGED] = [64, 256];
 type Sample = { ballot: Ballot; members: bigint };
 
 interface Record {
-  /** Its last message for each target. */
-  readonly shown: Map<string, Pick<Message<"votes">, "round" | "have" | "included">>;
+  /** For each target: the votes that it has sent, and its last bitmap. */
+  readonly shown: Map<string, { round: number; sent: bigint; have: Buffer }>;
   /** Those that have yet to be counted, since the node does not hold them. */
   judged: (Sample & { late: bigint })[];
   /** Since the node's position last moved. */
   counts: { all: number; late: number };
-  lateRounds: number;
+  /** Newest first. */
+  lateness: boolean[];
 }
 
 const nameOf = ({ round, kind, targetHash, targetNumber }: Ballot) =>
-  `${round}/${kind}/${targetNumber}/${targetHash}`;
+  keyOf(round, kind, targetHash, targetNumber);
 
 export class Samples {
   private readonly records = new Map<Peer, Record>();
   /** Oldest first. */
-  private readonly waiting: (Sample & { dueMillis: number })[] = [];
+  private waiting: (Sample & { dueMillis: number })[] = [];
   /** The round of each peer's last. It gives one in a round, however many keys it has. */
   private readonly sampled = new Map<string, number>();
   private position;
@@ -76,7 +80,9 @@ export class Samples {
     if (this.records.size === 0 || !this.isInHand(message)) return;
     const shown = this.records.get(peer)?.shown;
     if (shown) {
-      if (shown.size < MAX_TARGETS) shown.set(nameOf(message), { round, have, included });
+      const name = nameOf(message);
+      const sent = (shown.get(name)?.sent ?? 0n) | fromBitmaps(included, included, set.keys.length);
+      if (shown.has(name) || shown.size < MAX_TARGETS) shown.set(name, { round, sent, have });
       return;
     }
     if (kind !== PREVOTE || signatures.length === 0) return;
@@ -91,8 +97,10 @@ export class Samples {
   /** At each tick. */
   review(): void {
     const { position } = this.node.consensus;
+    const hasMoved = comparePositions(position, this.position) !== 0;
+    if (hasMoved && position.setId === this.position.setId) this.creditPassed();
     for (const record of this.records.values()) this.countHeld(record);
-    if (comparePositions(position, this.position) !== 0) this.endRound();
+    if (hasMoved) this.endRound();
     this.position = position;
     for (const peer of this.records.keys()) if (peer.given === 0) this.records.delete(peer);
     for (const peer of this.parents.asked) {
@@ -101,7 +109,7 @@ export class Samples {
           shown: new Map(),
           judged: [],
           counts: { all: 0, late: 0 },
-          lateRounds: 0,
+          lateness: [],
         });
     }
     // What a parent has sent may wait to be read.
@@ -111,15 +119,32 @@ export class Samples {
   }
 
   private judge({ ballot, members }: Sample): void {
-    const { set } = this.node.consensus;
-    if (!this.isInHand(ballot)) return;
-    for (const [peer, { shown, judged }] of this.records) {
-      const last = shown.get(nameOf(ballot));
-      let has = 0n;
-      if (last) peer.heed(() => (has = fromBitmaps(last.have, last.included, set.keys.length)));
-      const late = members & ~has && countOf(has) < set.t ? members & ~has : 0n;
-      if (judged.length < MAX_JUDGED) judged.push({ ballot, members, late });
+    for (const [peer, { judged }] of this.isInHand(ballot) ? this.records : []) {
+      if (judged.length < MAX_JUDGED)
+        judged.push({ ballot, members, late: this.unsent(peer, { ballot, members }) });
     }
+  }
+
+  /** Where rounds end within T/5 no sample comes due, but a parent can still be seen to be timely. */
+  private creditPassed(): void {
+    const passed = this.waiting.filter(({ ballot }) => !this.isInHand(ballot));
+    this.waiting = this.waiting.filter(({ ballot }) => this.isInHand(ballot));
+    for (const [peer, { judged }] of this.records) {
+      for (const sample of passed)
+        if (!this.unsent(peer, sample)) judged.push({ ...sample, late: 0n });
+    }
+  }
+
+  /** None if it has sent t like them. It need not send what this node has shown it. */
+  private unsent(peer: Peer, { ballot, members }: Sample): bigint {
+    const { set } = this.node.consensus;
+    const name = nameOf(ballot);
+    const last = this.records.get(peer)!.shown.get(name);
+    if (!last) return members;
+    let { sent } = last;
+    const shownToIt = peer.knownVotes.get(name)?.shown ?? 0n;
+    peer.heed(() => (sent |= shownToIt & fromBitmaps(last.have, last.have, set.keys.length)));
+    return members & ~sent && countOf(sent) < set.t ? members & ~sent : 0n;
   }
 
   private countHeld(record: Record): void {
@@ -142,8 +167,10 @@ export class Samples {
       const { all, late } = record.counts;
       if (all === 0) continue;
       record.counts = { all: 0, late: 0 };
-      record.lateRounds = late >= LEAST_LATE && 3 * late > all ? record.lateRounds + 1 : 0;
-      if (record.lateRounds >= LATE_ROUNDS)
+      const isLate = late >= LEAST_LATE && 3 * late > all;
+      const lateness = (record.lateness = [isLate, ...record.lateness.slice(0, LAST_ROUNDS - 1)]);
+      peer.wasTimely = !isLate;
+      if (isLate && (lateness[1] || lateness.filter(Boolean).length >= LATE_ROUNDS))
         this.parents.drop(peer, `it was late with ${late} of ${all} votes`);
     }
   }

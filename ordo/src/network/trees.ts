@@ -81,8 +81,10 @@ export class Trees {
       this.pause((this.standstillUnits = Math.min(units, LONGEST_PAUSE_UNITS)));
     }
     if (hasStood || clock.timer < this.pausedToTimer) return false;
-    const hasFirst = this.parents.asked.some(({ given }) => given === ALL);
-    return hasFirst && signers.every((it) => it.voting && !it.isListening(consensus));
+    const { asked } = this.parents;
+    // A parent's word is not enough, or bad ones could hold the node one after another.
+    const areGood = asked.some(({ given }) => given === ALL) && asked.some((it) => it.wasTimely);
+    return areGood && signers.every((it) => it.voting && !it.isListening(consensus));
   }
 
   private pause(units: number): void {

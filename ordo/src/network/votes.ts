@@ -41,7 +41,7 @@ interface Gap {
   unit: number;
 }
 
-function keyOf(round: number, kind: number, hash: string, number: number): string {
+export function keyOf(round: number, kind: number, hash: string, number: number): string {
   return `${round}/${kind}/${number}/${hash}`;
 }
 
