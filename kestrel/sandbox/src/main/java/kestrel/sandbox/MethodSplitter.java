@@ -1,5 +1,6 @@
 package kestrel.sandbox;
 
+import java.lang.classfile.instruction.IncrementInstruction;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -35,7 +36,7 @@ import java.util.stream.Stream;
  * Spreads one method's code over several small ones, its pieces, since the JIT would give up on the
  * whole ({@link JitBudget}).
  *
- * <p>The locals move to a {@code long[]} that the pieces share. Code is cut at labels, where the
+ * <p>The locals move to a {@code long[]} that the pieces share, but each piece has its own for owed fuel. Code is cut at labels, where the
  * JVM's stack is empty. A label that is reached from further down, or from another piece, is a
  * numbered entry. Each piece takes an entry's number, and returns the first that is not its own.
  */
@@ -49,7 +50,8 @@ final class MethodSplitter {
   private static final int ENTRY_SLOT = 0;
   private static final int LOCALS_SLOT = 1;
   private static final int INSTANCE_SLOT = 2;
-  private static final int SCRATCH_SLOT = 3;
+  private static final int OWED_SLOT = 3;
+  private static final int SCRATCH_SLOT = 4;
 
   /** Where among the locals the result is left, once they are needed no more. */
   private static final int RESULT = 0;
@@ -59,13 +61,15 @@ final class MethodSplitter {
   /** They ascend through the code. The number after the last means that the method has returned. */
   private final Map<Label, Integer> entries = new HashMap<>();
 
+  private final int wholeOwedSlot;
   private int localSlots = RESULT + 1;
 
   /**
    * @param whole has no local but numbers and the instance. What comes before its first label is
    *     only for the JVM's verifier, and is left out.
    */
-  MethodSplitter(List<CodeElement> whole) {
+  MethodSplitter(List<CodeElement> whole, int owedSlot) {
+    wholeOwedSlot = owedSlot;
     int cost = JitBudget.PIECE;
     for (CodeElement element : whole) {
       if (element instanceof LabelTarget && cost >= JitBudget.PIECE) {
@@ -185,16 +189,17 @@ final class MethodSplitter {
           cases.add(SwitchCase.of(entry, own));
         }
       }
-      Label top = code.newBoundLabel();
+      Label top = code.iconst_0().istore(OWED_SLOT).newBoundLabel();
       Label elsewhere = code.newLabel();
       code.iload(ENTRY_SLOT).tableswitch(elsewhere, cases);
       piece.forEach(this::copy);
       if (fallsThrough(piece.getLast())) {
-        code.loadConstant(nextEntry).ireturn();
+        code.loadConstant(nextEntry).istore(ENTRY_SLOT).goto_(elsewhere);
       }
       exits.forEach((entry, label) ->
           code.labelBinding(label).loadConstant(entry).istore(ENTRY_SLOT).goto_(top));
-      code.labelBinding(elsewhere).iload(ENTRY_SLOT).ireturn();
+      code.labelBinding(elsewhere).iload(OWED_SLOT).aload(INSTANCE_SLOT);
+      code.invokestatic(ACCESS, "pay", FunctionCompiler.ACCOUNT).iload(ENTRY_SLOT).ireturn();
     }
 
     private void copy(CodeElement element) {
@@ -202,6 +207,9 @@ final class MethodSplitter {
         case LabelTarget bound -> code.labelBinding(ahead.remove(bound.label()));
         case LoadInstruction load when load.typeKind() == TypeKind.REFERENCE ->
             code.aload(INSTANCE_SLOT);
+        case LoadInstruction load when load.slot() == wholeOwedSlot -> code.iload(OWED_SLOT);
+        case StoreInstruction store when store.slot() == wholeOwedSlot -> code.istore(OWED_SLOT);
+        case IncrementInstruction owe -> code.iinc(OWED_SLOT, owe.constant());
         case LoadInstruction load -> {
           code.aload(LOCALS_SLOT).loadConstant(load.slot()).laload();
           code.conversion(TypeKind.LONG, load.typeKind());
