@@ -1,5 +1,7 @@
 package kestrel.sandbox;
 
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -12,6 +14,8 @@ import java.util.List;
  * run out, the method stays in the interpreter, and a block takes tens of seconds. The weights were
  * fitted to random functions, and decide no result
  * (journal/bugs/fixed/large-function-stays-interpreted.md).
+ *
+ * <p>No unit takes over three bytes, so a method within the budget is also within the JVM's 65,535.
  */
 final class JitBudget {
   static final int PIECE = 2500;
@@ -41,6 +45,9 @@ final class JitBudget {
       case InvokeInstruction _ -> CALL;
       case TableSwitchInstruction table -> table.cases().size() * (1 + MOVE * locals);
       case BranchInstruction _ -> 1 + MOVE * locals;
+      case LoadInstruction load -> load.opcode().isWide() ? 2 : 1;
+      case StoreInstruction store -> store.opcode().isWide() ? 2 : 1;
+      case IncrementInstruction _ -> 2;
       default -> 1;
     };
   }

@@ -1,5 +1,8 @@
 package kestrel.sandbox;
 
+import kestrel.sandbox.Search.Way;
+import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import java.lang.classfile.instruction.IncrementInstruction;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
@@ -29,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -61,6 +63,7 @@ final class MethodSplitter {
   /** They ascend through the code. The number after the last means that the method has returned. */
   private final Map<Label, Integer> entries = new HashMap<>();
 
+  private final FunctionType type;
   private final int wholeOwedSlot;
   private int localSlots = RESULT + 1;
 
@@ -68,8 +71,9 @@ final class MethodSplitter {
    * @param whole has no local but numbers and the instance. What comes before its first label is
    *     only for the JVM's verifier, and is left out.
    */
-  MethodSplitter(List<CodeElement> whole, int owedSlot) {
-    wholeOwedSlot = owedSlot;
+  MethodSplitter(List<CodeElement> whole, FunctionType type) {
+    this.type = type;
+    wholeOwedSlot = FunctionCompiler.owedSlot(type);
     int cost = JitBudget.PIECE;
     for (CodeElement element : whole) {
       if (element instanceof LabelTarget && cost >= JitBudget.PIECE) {
@@ -91,16 +95,39 @@ final class MethodSplitter {
         .forEachOrdered(label -> entries.put(label, entries.size()));
   }
 
-  int pieceCount() {
-    return pieces.size();
+  /**
+   * Gives the code that stands in the method's place.
+   *
+   * @param define adds a method of the type {@link #PIECE}, and gives the code that invokes it
+   */
+  Consumer<CodeBuilder> split(UnaryOperator<Consumer<CodeBuilder>> define) {
+    List<Way> ways = new ArrayList<>();
+    for (int i = 0; i < pieces.size(); i++) {
+      List<CodeElement> piece = pieces.get(i);
+      int nextEntry = firstEntry(i + 1);
+      Consumer<CodeBuilder> body = code -> new PieceWriter(code).write(piece, nextEntry);
+      ways.add(new Way(firstEntry(i), define.apply(body)));
+    }
+    List<Way> callees =
+        Search.grouped(ways, group -> define.apply(code -> emitGroup(code, group)));
+    return code -> emitMethod(code, callees);
   }
 
-  /**
-   * Emits what stands in the method's place.
-   *
-   * @param callPiece emits a call of that piece, whose arguments are on the stack
-   */
-  void emitMethod(CodeBuilder code, FunctionType type, IntConsumer callPiece) {
+  private static void emitGroup(CodeBuilder code, List<Way> callees) {
+    emitCall(code, callees, ENTRY_SLOT, LOCALS_SLOT, INSTANCE_SLOT, CodeBuilder::ireturn);
+  }
+
+  /** Calls the piece, or the group of them, that has the entry. */
+  private static void emitCall(
+      CodeBuilder code, List<Way> callees, int entry, int locals, int instance, Consumer<CodeBuilder> then) {
+    Consumer<CodeBuilder> arguments = it -> it.iload(entry).aload(locals).aload(instance);
+    Search.emit(
+        code,
+        entry,
+        callees.stream().map(way -> new Way(way.from(), arguments.andThen(way.emit()).andThen(then))).toList());
+  }
+
+  private void emitMethod(CodeBuilder code, List<Way> callees) {
     int locals = code.allocateLocal(TypeKind.REFERENCE);
     int entry = code.allocateLocal(TypeKind.INT);
     int instance = code.parameterSlot(type.parameters().size());
@@ -113,23 +140,15 @@ final class MethodSplitter {
       code.conversion(kind, TypeKind.LONG).lastore();
     }
     Label top = code.iconst_0().istore(entry).newBoundLabel();
-    for (int piece = 0; piece < pieces.size(); piece++) {
-      Label later = code.newLabel();
-      code.iload(entry).loadConstant(firstEntry(piece + 1)).if_icmpge(later);
-      code.iload(entry).aload(locals).aload(instance);
-      callPiece.accept(piece);
-      code.istore(entry).goto_(top).labelBinding(later);
-    }
-    code.aload(instance)
+    Label done = code.newLabel();
+    code.iload(entry).loadConstant(entries.size()).if_icmpeq(done);
+    emitCall(code, callees, entry, locals, instance, it -> it.istore(entry).goto_(top));
+    code.labelBinding(done).aload(instance)
         .invokestatic(ACCESS, "returnLocals", MethodTypeDesc.of(CD_void, INSTANCE_TYPE));
     if (type.result() instanceof ValueType result) {
       code.aload(locals).loadConstant(RESULT).laload().conversion(TypeKind.LONG, result.kind);
     }
-    ModuleCompiler.returnResult(code, type);
-  }
-
-  void emitPiece(CodeBuilder code, int piece) {
-    new PieceWriter(code).write(pieces.get(piece), firstEntry(piece + 1));
+    GateCompiler.returnResult(code, type);
   }
 
   private int firstEntry(int piece) {

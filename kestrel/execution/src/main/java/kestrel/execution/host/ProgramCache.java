@@ -37,7 +37,7 @@ public final class ProgramCache {
 
     synchronized Program fill(Supplier<byte[]> code) {
       if (program == null) {
-        program = Program.of(code.get(), engine);
+        program = capacity > 0 && engine == WasmEngine.COMPILER ? Program.compile(code.get()) : Program.onDemand(code.get(), engine);
       }
       return program;
     }
