@@ -1,5 +1,6 @@
 package kestrel.sandbox;
 
+import org.junit.jupiter.api.Timeout;
 import static kestrel.sandbox.Code.I64;
 import static kestrel.sandbox.Code.VOID;
 import static kestrel.sandbox.Code.code;
@@ -37,9 +38,19 @@ class MethodSplitterTest {
 
     assertThat(ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN).getLong())
         .isEqualTo(expected(-11, Long.MAX_VALUE) ^ -5);
-    byte[] part = new ModuleCompiler(WasmModule.parse(module)).classFiles().getFirst();
-    assertThat(ClassFile.of().parse(part).methods())
-        .anyMatch(method -> method.methodName().equalsString("f" + large + "p3"));
+    assertThat(WorstCaseTest.compile(source))
+        .flatMap(file -> ClassFile.of().parse(file).methods())
+        .anyMatch(method -> method.methodName().equalsString("p3"));
+  }
+
+  /** No one piece owes enough to be checked at the loop's top. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLoopThroughSeveralPiecesRunsOutOfFuel() {
+    Code body = code().op(Op.LOOP, VOID).i32(0).times(3000, code().op(Op.I32_CLZ)).drop();
+    byte[] module = new ModuleSource().entry("go", body.op(Op.BR, 0).end().i64(0)).toBytes();
+
+    assertThat(Program.compile(module).call("go", new byte[0], 1 << 20, new NoHost()).aborted()).isTrue();
   }
 
   /** It traps unless its local is zero, sets that, and returns before its deep stack. */

@@ -78,7 +78,7 @@ class WorstCaseTest {
     source.function("()J", body.times(64, code().end()));
     List<byte[]> files = compile(source);
     int[] tables =
-        parse(files.getFirst()).methods().stream()
+        files.stream().flatMap(file -> parse(file).methods().stream())
             .flatMap(method -> method.code().orElseThrow().elementStream())
             .mapToInt(element ->
                 element instanceof TableSwitchInstruction table
@@ -138,10 +138,11 @@ class WorstCaseTest {
   }
 
   /** Loading has the JVM verify the classes too. */
-  private static List<byte[]> compile(ModuleSource source) {
-    ModuleCompiler compiler = new ModuleCompiler(WasmModule.parse(source.toBytes()));
-    compiler.load();
-    return compiler.classFiles();
+  static List<byte[]> compile(ModuleSource source) {
+    WasmModule module = WasmModule.parse(source.toBytes());
+    new ProgramLoader(module).loadAll();
+    ModuleCompiler compiler = new ModuleCompiler(module);
+    return compiler.units().stream().flatMap(unit -> compiler.compile(unit).values().stream()).toList();
   }
 
   private static int longestMethodBytes(List<byte[]> files) {
