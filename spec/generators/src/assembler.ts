@@ -95,6 +95,8 @@ export interface Func {
 
 /** The lists of parts are added to what every program has. Type 0 is that of an entry. */
 export interface Sketch {
+  /** Whether it has the mark of version 2 (P13). */
+  isMarked?: boolean;
   functions?: Func[];
   /** The function for each of X1's entries; by default all are the first. */
   entries?: number[];
@@ -165,7 +167,7 @@ export function sectionsOf(sketch: Sketch): Buffer[] {
 export const PREAMBLE = hex("0061736d01000000");
 
 export function program(sketch: Sketch = {}): Buffer {
-  return join(PREAMBLE, sectionsOf(sketch));
+  return join(sketch.isMarked ? [0, "asmTSR2"] : PREAMBLE, sectionsOf(sketch));
 }
 
 /** The sections for a table, with each segment as an offset and function indices. */

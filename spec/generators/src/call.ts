@@ -23,9 +23,13 @@ export interface Case extends Sketch, Pick<Func, "locals"> {
 export const quiet = (code: string) => `${code} ${NO_OUTPUT}`;
 
 /** P7's first charge, and that for entering a function with no declared locals. */
-export function fuelToStart({ pages = 1, data = [] }: Sketch, inputLength: number): number {
+export function fuelToStart(
+  { pages = 1, data = [], isMarked }: Sketch,
+  inputLength: number,
+): number {
   const dataLength = data.reduce((sum, [, bytes]) => sum + bytes.length, 0);
-  return 5000 + 8000 * pages + dataLength + inputLength + 10 + 2;
+  const memory = isMarked ? 2000 * pages + Math.floor(dataLength / 4) : 8000 * pages + dataLength;
+  return 5000 + memory + inputLength + 10 + 2;
 }
 
 export function fuelOf(it: Case): number {

@@ -9,6 +9,7 @@ import { expiry } from "./expiry.js";
 import { finality } from "./finality.js";
 import { forks } from "./forks.js";
 import { hosts } from "./hosts.js";
+import { large } from "./large.js";
 import { messages } from "./messages.js";
 import { programs } from "./programs.js";
 import { restarts } from "./restarts.js";
@@ -27,6 +28,7 @@ export const FILES: Record<string, (target: string[]) => Iterable<Vector> | Prom
   programs,
   calls,
   hosts,
+  large,
   chains,
   witnesses,
   stake,

@@ -77,6 +77,7 @@ export interface Variant {
   letters: string;
   /** What `begin` returns. */
   begun?: Buffer;
+  isMarked?: boolean;
 }
 
 const beginOf = ({ begun }: Variant) =>
@@ -90,7 +91,8 @@ function sketch(variant: Variant): Sketch {
     { code: END, locals: [[1, "i64"]] as [number, string][] },
   ];
   const data = join(variant.letters, variant.begun ?? []);
-  return { functions, entries: [0, 1, 2, 3, 1, 0], pages: 5, data: [[0, data]] };
+  const { isMarked } = variant;
+  return { functions, entries: [0, 1, 2, 3, 1, 0], pages: 5, data: [[0, data]], isMarked };
 }
 
 /** By their code. */
