@@ -130,12 +130,43 @@ function* sizes() {
       4096,
       (n) => entry(`block void i32.const 0 br_table ${n} #${"00".repeat(n + 1)} end`),
     ],
+    ["height", 1024, (n) => entry(zeros(n) + "drop ".repeat(n))],
+    [
+      "height, over open blocks",
+      1024,
+      (n) => entry(`${zeros(1000)} block void ${zeros(n - 1000)} br 0 end unreachable`),
+    ],
+    [
+      "height, in unreachable code",
+      1024,
+      (n) => entry(`${zeros(n - 1)} block void unreachable select drop end unreachable`),
+    ],
     ["pages", 32, (n) => ({ pages: n })],
   ];
   for (const [name, limit, sketch] of limits) {
     yield check(true, `${name}: ${limit}`, program(marked(sketch(limit))));
     yield check(false, `${name}: ${limit + 1}`, program(marked(sketch(limit + 1))));
   }
+}
+
+/** These 13 branches have a height of 1. With 991 locals, each weighs 1,024. */
+const EVERY_BRANCH = `block void loop void i32.const 0 if void br 0 else return end call f1
+  call_indirect 1 0 br_if 0 br_table 3 0 0 0 0 end end`;
+
+function* weights() {
+  const weighing = (branches: number): Func => ({
+    type: "->",
+    code: `unreachable ${EVERY_BRANCH} ${"return ".repeat(branches - 13)}`,
+    locals: [[991, "i32"]],
+  });
+  const of = (...branches: number[]) =>
+    program(
+      marked({ functions: [{ code: NO_OUTPUT }, ...branches.map(weighing)], sections: table(1) }),
+    );
+  yield check(true, "a weight of 2^22", of(4096));
+  yield check(false, "one branch more", of(4097));
+  yield check(true, "weights that sum to 2^25", of(...times(7, 4096), 4000, 96));
+  yield check(false, "one branch more in all", of(...times(7, 4096), 4000, 97));
 }
 
 function* firstCharges() {
@@ -182,7 +213,7 @@ function* bulkMemory() {
     marked({
       code: `i32.const ${a} i32.const ${b} i32.const ${length} ${op} i64.const ${span(0, 200)}`,
       data: [[0, start]],
-      extra: 10 + Math.floor(length / 8),
+      extra: 30 + Math.floor(length / 8),
       output,
     });
   for (const [to, from, length] of [
@@ -270,14 +301,11 @@ function* frames() {
   const shapes = [
     ["small", 0, 0],
     ["wide", 0, 1023],
-    ["high", 1000, 0],
-    ["the highest", 87_000, 0],
+    ["high", 1022, 0],
   ] as const;
   for (const [name, operands, locals] of shapes) {
     yield returns(`P13 ${name} frames that sum to 131,072`, deep(STACK, operands, locals));
-    if (operands <= 1000) {
-      yield aborts(`P13 ${name} frames that sum to 131,073`, deep(STACK + 1, operands, locals));
-    }
+    yield aborts(`P13 ${name} frames that sum to 131,073`, deep(STACK + 1, operands, locals));
   }
   const last = { type: "-> i64", code: NO_OUTPUT };
   yield* atTheLimit(
@@ -382,6 +410,7 @@ export function* large(): Iterable<Vector> {
   for (const part of [
     instructions,
     sizes,
+    weights,
     firstCharges,
     signExtensions,
     bulkMemory,
