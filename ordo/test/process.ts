@@ -4,9 +4,12 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
+import { STACK_MIB } from "../src/core/sandbox/versions.js";
 
 export const REPOSITORY = fileURLToPath(new URL("../../../", import.meta.url));
 export const MAIN = fileURLToPath(new URL("../src/main.js", import.meta.url));
+/** As packaging/ordo has it. */
+export const STACK_OPTION = `--stack-size=${1024 * STACK_MIB}`;
 
 export type Json = Record<string, any>;
 
@@ -15,7 +18,7 @@ export class TargetProcess {
   private readonly answers;
 
   constructor(...options: string[]) {
-    this.child = spawn(process.execPath, [MAIN, "conform", ...options], {
+    this.child = spawn(process.execPath, [STACK_OPTION, MAIN, "conform", ...options], {
       stdio: ["pipe", "pipe", "inherit"],
     });
     this.answers = createInterface({ input: this.child.stdout })[Symbol.asyncIterator]();

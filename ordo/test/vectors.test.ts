@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromHex, toHex } from "../src/core/codec/scale.js";
-import { flawIn } from "../src/core/sandbox/module.js";
-import { Program } from "../src/core/sandbox/program.js";
-import { MAIN, TargetProcess } from "./process.js";
+import { Meter } from "../src/core/sandbox/meter.js";
+import { flawIn, Module } from "../src/core/sandbox/module.js";
+import { MAIN, STACK_OPTION, TargetProcess } from "./process.js";
 import { Random } from "./random.js";
 import { replay, stored } from "./replay.js";
 import { contentOf, FILES } from "#generators/files.js";
@@ -13,7 +13,7 @@ import { starvedGet } from "#generators/witnesses.js";
 for (const file of Object.keys(FILES)) {
   test(`${file}.jsonl is what bin/vectors writes`, async () => {
     assert.ok(
-      stored(file) === (await contentOf(file, [process.execPath, MAIN, "conform"])),
+      stored(file) === (await contentOf(file, [process.execPath, STACK_OPTION, MAIN, "conform"])),
       "run bin/vectors",
     );
   });
@@ -31,7 +31,7 @@ test("a witness holds the value of a get that ran out of fuel in its toll", asyn
 });
 
 test("V8 is not asked whether a program is valid, and compiles all that are", (context) => {
-  const programs = stored("programs")
+  const programs = (stored("programs") + stored("large"))
     .trimEnd()
     .split("\n")
     .map((line) => JSON.parse(line));
@@ -43,6 +43,6 @@ test("V8 is not asked whether a program is valid, and compiles all that are", (c
   for (let tried = 0; tried < 5000; tried++) {
     const code = fromHex(random.oneOf(small).request.code);
     code[code.length - 1 - random.below(40)] = random.below(256);
-    if (!flawIn(code)) Program.of(code);
+    if (!flawIn(code)) new WebAssembly.Module(new Meter(new Module(code)).write());
   }
 });

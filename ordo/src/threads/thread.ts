@@ -5,6 +5,7 @@ import { Worker } from "node:worker_threads";
 import type { Stored } from "../chain/states.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Header } from "../core/codec/block.js";
+import { STACK_MIB } from "../core/sandbox/versions.js";
 import type { Update } from "../core/trie/edit.js";
 import { LocalFault } from "../disk.js";
 import type { Jobs } from "./jobs.js";
@@ -45,7 +46,8 @@ export class Thread {
     const { database, genesis, states } = this.store;
     const shared = { genesis: genesis.bytes, folder: database.folder, lastPage: states.counter };
     const workerData: Setup = { ...this.setup, ...shared, queued: this.queued };
-    const worker = new Worker(new URL("./main.js", import.meta.url), { workerData });
+    const options = { workerData, resourceLimits: { stackSizeMb: STACK_MIB } };
+    const worker = new Worker(new URL("./main.js", import.meta.url), options);
     worker.on("message", (reply: Reply) => {
       this.waiting.shift()?.(reply);
       this.waitedSeconds = 0;

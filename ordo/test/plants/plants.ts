@@ -9,9 +9,9 @@ import { SCHEMES, verifiers } from "../../src/core/crypto.js";
 import { MISBEHAVIOURS } from "./misbehaviours.js";
 import { patch, type Plant } from "./patch.js";
 import { Abort, Machine } from "../../src/core/sandbox/machine.js";
-import { stack } from "../../src/core/sandbox/meter.js";
 import { Overlay, toll } from "../../src/core/sandbox/overlay.js";
 import { Program } from "../../src/core/sandbox/program.js";
+import { VERSIONS } from "../../src/core/sandbox/versions.js";
 import { Edit } from "../../src/core/trie/edit.js";
 import { layout } from "../../src/core/trie/node.js";
 import { Jobs } from "../../src/threads/jobs.js";
@@ -46,7 +46,7 @@ const PLANTS: Record<string, Plant> = {
   },
   "stack-off-by-one": {
     about: "frames that sum to exactly the stack limit abort",
-    apply: () => stack.limit--,
+    apply: () => VERSIONS.forEach((version) => version.frames--),
   },
   "memory-off-by-one": {
     about: "allocating the very last byte of the 256th page aborts",

@@ -7,7 +7,7 @@
  */
 
 import { isUtf8 } from "node:buffer";
-import { ensure, Reader } from "../codec/scale.js";
+import { DecodeError, ensure, Reader } from "../codec/scale.js";
 
 export const I32 = 0x7f;
 export const I64 = 0x7e;
@@ -22,9 +22,13 @@ export const enum Op {
   Drop = 0x1a, Select,
   LocalGet = 0x20, LocalSet, LocalTee, GlobalGet, GlobalSet,
   MemorySize = 0x3f, MemoryGrow, I32Const, I64Const,
-  I32GtU = 0x4b, I64LtS = 0x53, I32Add = 0x6a, I64Sub = 0x7d,
-  I64TruncF64S = 0xb0, F64ConvertI64S = 0xb9,
+  I32GtU = 0x4b, I64LtS = 0x53, I32Add = 0x6a, I32ShrU = 0x76, I64Sub = 0x7d,
+  I64ExtendI32U = 0xad, I64TruncF64S = 0xb0, F64ConvertI64S = 0xb9,
+  I32Extend8S = 0xc0, Bulk = 0xfc,
 }
+
+/** What follows `Op.Bulk`. */
+export const [COPY, FILL] = [10, 11];
 
 // prettier-ignore
 export const enum Section {
@@ -48,20 +52,20 @@ export function sameType(a: FunctionType, b: FunctionType): boolean {
 export class WasmReader extends Reader {
   /** LEB128, which may be padded up to the length that its width needs. Exact to 53 bits. */
   private leb(bits: number, signed: boolean): number {
-    for (let shift = 0, value = 0; ; shift += 7) {
+    for (let shift = 0, scale = 1, value = 0; ; shift += 7, scale *= 0x80) {
       const byte = this.byte();
       const last = signed && byte & 0x40 ? (byte & 0x7f) - 0x80 : byte & 0x7f;
       if (shift + 7 >= bits) {
-        const bound = 2 ** (bits - shift - (signed ? 1 : 0));
+        const bound = 1 << (bits - shift - (signed ? 1 : 0));
         ensure(byte < 0x80 && last >= -bound && last < bound, "P1: a number is too long");
       }
-      if (byte < 0x80) return value + last * 2 ** shift;
-      value += (byte & 0x7f) * 2 ** shift;
+      if (byte < 0x80) return value + last * scale;
+      value += (byte & 0x7f) * scale;
     }
   }
 
   u32(): number {
-    return this.leb(32, false);
+    return this.source[this.offset] < 0x80 ? this.source[this.offset++] : this.leb(32, false);
   }
 
   constant(type: number): number {
@@ -95,20 +99,54 @@ export class WasmReader extends Reader {
   }
 
   /** Reads an index, and gives what it names. */
-  pick<T>(items: readonly T[], what: string): T {
+  pick<T>(items: ArrayLike<T>, what: string): T {
     return items[this.index(items.length, what)];
   }
 
   index(count: number, what: string): number {
     const index = this.u32();
-    ensure(index < count, `P1: there is no such ${what}`);
+    if (index >= count) throw new DecodeError(`P1: there is no such ${what}`);
     return index;
   }
 
-  list<T>(what: string, most: number, item: () => T): T[] {
+  /** The length of a list. */
+  count(what: string, most: number): number {
     const count = this.u32();
-    ensure(count <= Math.min(most, this.remaining), `P6: too many ${what}`);
-    return Array.from({ length: count }, item);
+    if (count > Math.min(most, this.remaining)) throw new DecodeError(`P6: too many ${what}`);
+    return count;
+  }
+
+  list<T>(what: string, most: number, item: () => T): T[] {
+    const items = [];
+    for (let left = this.count(what, most); left > 0; left--) items.push(item());
+    return items;
+  }
+}
+
+/** Code is written as bytes, since a metered module may have 40 million. */
+export class WasmWriter {
+  private bytes = new Uint8Array(4096);
+  length = 0;
+
+  get written(): Uint8Array<ArrayBuffer> {
+    return this.bytes.subarray(0, this.length);
+  }
+
+  add(source: ArrayLike<number>, start = 0, end = source.length): this {
+    if (this.length + end - start > this.bytes.length) {
+      const { written } = this;
+      (this.bytes = new Uint8Array(2 * (this.length + end - start))).set(written);
+    }
+    while (start < end) this.bytes[this.length++] = source[start++];
+    return this;
+  }
+
+  /** Puts the length, padded to five bytes, before what `write` adds. */
+  sized(write: () => void): void {
+    const start = this.add([0x80, 0x80, 0x80, 0x80, 0]).length;
+    write();
+    for (let at = 0; at < 5; at++)
+      this.bytes[start - 5 + at] |= ((this.length - start) >>> (7 * at)) & 0x7f;
   }
 }
 
@@ -122,7 +160,7 @@ export function sized(bytes: number[]): number[] {
 }
 
 export function list(items: number[][]): number[] {
-  return leb(items.length).concat(...items);
+  return leb(items.length).concat(items.flat());
 }
 
 export function name(text: string): number[] {

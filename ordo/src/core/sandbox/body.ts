@@ -1,10 +1,13 @@
-/** Checks a function's body, by the algorithm in the appendix of WebAssembly 1.0 (P1, P2, P6). */
+/** Checks a function's body, by the algorithm in the appendix of WebAssembly 1.0 (P1, P2, P6, P13). */
 
-import { ensure } from "../codec/scale.js";
-import { functionType, I32, I64, NO_RESULT, Op, WasmReader, type FunctionType } from "./binary.js";
+import { DecodeError, ensure } from "../codec/scale.js";
+import { COPY, FILL, functionType, I32, I64, NO_RESULT, Op, WasmReader } from "./binary.js";
+import type { FunctionType } from "./binary.js";
+import type { Version } from "./versions.js";
 
 /** What a body may refer to. */
 interface Module {
+  version: Version;
   types: FunctionType[];
   functions: FunctionType[];
   globals: { type: number; mutable: boolean }[];
@@ -13,24 +16,28 @@ interface Module {
 
 export interface Instruction {
   opcode: number;
-  /** With its immediates. */
-  bytes: Buffer;
+  /** Its bytes, with its immediates, are those from `start` to `end`. */
+  source: Buffer;
+  start: number;
+  end: number;
+  /** Without what depends on an operand. */
   fuel: number;
 }
 
 export interface FunctionBody {
-  size: number;
+  code: Buffer;
+  type: FunctionType;
   /** Their types, starting with the parameters. */
   locals: number[];
-  instructions: Instruction[];
+  weight: number;
 }
 
 /** The instructions whose type and fuel (P9) follow from the opcode alone. */
-const PLAIN = new Map<number, { type: FunctionType; fuel: number; alignment?: number }>();
+const PLAIN = Array<{ type: FunctionType; fuel: number; alignment?: number } | undefined>(256);
 
 function define(first: number, last: number, params: number[], result: number, fuel = 1): void {
   for (let opcode = first; opcode <= last; opcode++) {
-    PLAIN.set(opcode, { type: functionType(params, result), fuel });
+    PLAIN[opcode] = { type: functionType(params, result), fuel, alignment: undefined };
   }
 }
 
@@ -46,10 +53,12 @@ define(0x7c, 0x8a, [I64, I64], I64);
 define(0x7f, 0x82, [I64, I64], I64, 10);
 define(0xa7, 0xa7, [I64], I32); // wrap
 define(0xac, 0xad, [I32], I64); // extend
+define(0xc0, 0xc1, [I32], I32); // sign extension (P13)
+define(0xc2, 0xc4, [I64], I64);
 
 /** Consecutive loads or stores, each with the log2 of its width. */
 function defineAccesses(first: number, type: FunctionType, ...alignments: number[]): void {
-  alignments.forEach((alignment, i) => PLAIN.set(first + i, { type, fuel: 3, alignment }));
+  alignments.forEach((alignment, i) => (PLAIN[first + i] = { type, fuel: 3, alignment }));
 }
 
 defineAccesses(0x28, functionType([I32], I32), 2);
@@ -61,65 +70,86 @@ defineAccesses(0x37, functionType([I32, I64]), 3);
 defineAccesses(0x3a, functionType([I32, I32]), 0, 1);
 defineAccesses(0x3c, functionType([I32, I64]), 0, 1, 2);
 
-function fuelOf(opcode: number): number {
-  if ([Op.Block, Op.Loop, Op.Else, Op.End].includes(opcode)) return 0;
-  return opcode === Op.CallIndirect ? 10 : (PLAIN.get(opcode)?.fuel ?? 1);
-}
+const FUEL = Array.from(PLAIN, (plain) => plain?.fuel ?? 1);
+for (const opcode of [Op.Block, Op.Loop, Op.Else, Op.End]) FUEL[opcode] = 0;
+FUEL[Op.CallIndirect] = 10;
+FUEL[Op.Bulk] = 30;
 
+const BULK_TYPE = functionType([I32, I32, I32]);
 /** The type of an operand in unreachable code. */
 const ANY = 0;
 
 interface Frame {
   opcode: number;
-  results: number[];
-  operands: number[];
+  /** A type, or NO_RESULT. */
+  result: number;
+  /** How many operands the blocks around it have. */
+  base: number;
   unreachable: boolean;
 }
 
-export function readBody(code: Buffer, type: FunctionType, module: Module): FunctionBody {
-  ensure(code.length <= 4096, "P6: a function's body is too large");
-  const reader = new WasmReader(code);
-  const locals = [...type.params];
-  reader.list("locals", Infinity, () => {
-    const count = reader.u32();
-    ensure(locals.length + count <= 128, "P6: too many locals");
-    locals.push(...Array<number>(count).fill(reader.valueType()));
-  });
-  const instructions = new Checker(reader, module, locals, type.results).readAll();
-  ensure(reader.remaining === 0, "P1: a function goes on after its end");
-  return { size: code.length, locals, instructions };
+/** It keeps no instruction, so a module takes little more memory than its bytes. */
+export function checkBody(code: Buffer, type: FunctionType, module: Module): FunctionBody {
+  ensure(code.length <= module.version.bodyBytes, "P6: a function's body is too large");
+  return new Checker(code, type, module).readAll();
+}
+
+export function instructionsOf({ code, type }: FunctionBody, module: Module): Instruction[] {
+  const instructions: Instruction[] = [];
+  new Checker(code, type, module).readAll(instructions);
+  return instructions;
 }
 
 class Checker {
-  /** Innermost first, so that a label is an index. The last is the function's own. */
+  private readonly reader: WasmReader;
+  private readonly locals: number[];
+  /** Outermost first, which is the function's own. */
   private readonly frames: Frame[] = [];
+  /** The innermost. */
+  private frame!: Frame;
+  private readonly operands: number[] = [];
+  private operandCount = 0;
+  private height = 0;
+  private branches = 0;
 
   constructor(
-    private readonly reader: WasmReader,
+    code: Buffer,
+    private readonly type: FunctionType,
     private readonly module: Module,
-    private readonly locals: number[],
-    private readonly results: number[],
-  ) {}
+  ) {
+    const reader = (this.reader = new WasmReader(code));
+    const locals = (this.locals = [...type.params]);
+    for (let runs = reader.count("locals", Infinity); runs > 0; runs--) {
+      const [count, type] = [reader.u32(), reader.valueType()];
+      ensure(locals.length + count <= module.version.locals, "P6: too many locals");
+      for (let added = 0; added < count; added++) locals.push(type);
+    }
+  }
 
-  readAll(): Instruction[] {
-    const instructions: Instruction[] = [];
-    this.enter(Op.Block, this.results);
+  readAll(instructions?: Instruction[]): FunctionBody {
+    const { reader, type, locals } = this;
+    const { source } = reader;
+    this.enter(Op.Block, type.results[0] ?? NO_RESULT);
     while (this.frames.length > 0) {
-      const start = this.reader.offset;
-      const opcode = this.reader.byte();
+      const start = reader.offset;
+      const opcode = reader.byte();
       if (opcode <= Op.CallIndirect) this.checkControl(opcode);
       else this.checkOperation(opcode);
-      const bytes = this.reader.source.subarray(start, this.reader.offset);
-      instructions.push({ opcode, bytes, fuel: fuelOf(opcode) });
+      instructions?.push({ opcode, source, start, end: reader.offset, fuel: FUEL[opcode] });
     }
-    return instructions;
+    ensure(reader.remaining === 0, "P1: a function goes on after its end");
+    ensure(this.height <= this.module.version.height, "P13: a function has too many operands");
+    const weight = (32 + locals.length + this.height) * this.branches;
+    ensure(weight <= this.module.version.weight, "P13: a function's weight is too great");
+    return { code: source, type, locals, weight };
   }
 
   private checkControl(opcode: number): void {
     const { reader, module } = this;
+    if (opcode > Op.Nop && opcode !== Op.End) this.branches++;
     switch (opcode) {
       case Op.Unreachable:
-        return this.jump([]);
+        return this.jump(NO_RESULT);
       case Op.Nop:
         return;
       case Op.Block:
@@ -128,42 +158,52 @@ class Checker {
         if (opcode === Op.If) this.pop(I32);
         return this.enter(opcode, this.blockType());
       case Op.Else:
-        ensure(this.frames[0].opcode === Op.If, "P1: else without if");
-        return this.enter(opcode, this.leave().results);
+        ensure(this.frame.opcode === Op.If, "P1: else without if");
+        return this.enter(opcode, this.leave().result);
       case Op.End: {
         const frame = this.leave();
-        ensure(frame.opcode !== Op.If || frame.results.length === 0, "P1: an if needs an else");
-        return void this.frames.at(0)?.operands.push(...frame.results);
+        ensure(frame.opcode !== Op.If || frame.result === NO_RESULT, "P1: an if needs an else");
+        return this.push(frame.result);
       }
       case Op.Br:
         return this.jump(this.label());
       case Op.BrIf: {
         const label = this.label();
-        return this.apply({ params: [...label, I32], results: label });
+        this.pop(I32);
+        this.pop(label);
+        return this.push(label);
       }
-      case Op.BrTable: {
-        const labels = reader.list("labels", Infinity, () => this.label());
-        const fallback = this.label();
-        const alike = labels.every((label) => label[0] === fallback[0]);
-        ensure(alike, "P1: the labels of a br_table differ in type");
-        return this.jump([...fallback, I32]);
-      }
+      case Op.BrTable:
+        return this.checkTable();
       case Op.Return:
-        return this.jump(this.results);
+        return this.jump(this.frames[0].result);
       case Op.Call:
         return this.apply(reader.pick(module.functions, "function"));
-      case Op.CallIndirect:
+      case Op.CallIndirect: {
         ensure(module.tableSize !== undefined, "P1: there is no table");
         this.pop(I32);
         this.apply(reader.pick(module.types, "type"));
-        return reader.expect(0, "P1: a reserved byte is not zero");
+        const table = module.version.hasLaterInstructions ? reader.u32() : reader.byte();
+        return ensure(table === 0, "P1: a reserved byte is not zero");
+      }
       default:
         return this.checkPlain(opcode);
     }
   }
 
+  private checkTable(): void {
+    const count = this.reader.count("labels", this.module.version.labels);
+    this.branches += count;
+    const first = this.label();
+    for (let left = count; left > 0; left--)
+      ensure(this.label() === first, "P1: the labels of a br_table differ in type");
+    this.pop(I32);
+    this.jump(first);
+  }
+
   private checkOperation(opcode: number): void {
     const { reader } = this;
+    if (opcode >= Op.I32Extend8S && !this.module.version.hasLaterInstructions) refuse(opcode);
     switch (opcode) {
       case Op.Drop:
         return void this.pop(ANY);
@@ -188,12 +228,20 @@ class Checker {
       case Op.MemorySize:
       case Op.MemoryGrow:
         reader.expect(0, "P1: a reserved byte is not zero");
-        return this.apply(functionType(opcode === Op.MemoryGrow ? [I32] : [], I32));
+        if (opcode === Op.MemoryGrow) this.pop(I32);
+        return this.push(I32);
       case Op.I32Const:
       case Op.I64Const: {
         const type = opcode === Op.I32Const ? I32 : I64;
         reader.constant(type);
         return this.push(type);
+      }
+      case Op.Bulk: {
+        const kind = reader.u32();
+        ensure(kind === COPY || kind === FILL, "P13: 0xfc begins neither a copy nor a fill");
+        if (kind === COPY) reader.expect(0, "P13: a reserved byte is not zero");
+        reader.expect(0, "P13: a reserved byte is not zero");
+        return this.apply(BULK_TYPE);
       }
       default:
         return this.checkPlain(opcode);
@@ -201,8 +249,7 @@ class Checker {
   }
 
   private checkPlain(opcode: number): void {
-    const plain = PLAIN.get(opcode);
-    ensure(plain !== undefined, `P1, P2: opcode 0x${opcode.toString(16)} is not allowed`);
+    const plain = PLAIN[opcode] ?? refuse(opcode);
     if (plain.alignment !== undefined) {
       ensure(this.reader.u32() <= plain.alignment, "P1: an alignment is above the access's width");
       this.reader.u32();
@@ -210,48 +257,59 @@ class Checker {
     this.apply(plain.type);
   }
 
-  private blockType(): number[] {
-    if (this.reader.source[this.reader.offset] !== NO_RESULT) return [this.reader.valueType()];
-    this.reader.skip(1);
-    return [];
+  private blockType(): number {
+    const { reader } = this;
+    return reader.source[reader.offset] === NO_RESULT ? reader.byte() : reader.valueType();
   }
 
-  private label(): number[] {
-    const frame = this.reader.pick(this.frames, "label");
-    return frame.opcode === Op.Loop ? [] : frame.results;
+  private label(): number {
+    const { frames } = this;
+    const frame = frames[frames.length - 1 - this.reader.index(frames.length, "label")];
+    return frame.opcode === Op.Loop ? NO_RESULT : frame.result;
   }
 
-  private enter(opcode: number, results: number[]): void {
-    ensure(this.frames.length <= 64, "P6: too many blocks are open at once");
-    this.frames.unshift({ opcode, results, operands: [], unreachable: false });
+  private enter(opcode: number, result: number): void {
+    const { openBlocks } = this.module.version;
+    ensure(this.frames.length <= openBlocks, "P6: too many blocks are open at once");
+    this.frame = { opcode, result, base: this.operandCount, unreachable: false };
+    this.frames.push(this.frame);
   }
 
   private leave(): Frame {
-    this.apply(functionType(this.frames[0].results));
-    ensure(this.frames[0].operands.length === 0, "P1: operands are left over");
-    return this.frames.shift()!;
+    this.pop(this.frame.result);
+    ensure(this.operandCount === this.frame.base, "P1: operands are left over");
+    const left = this.frames.pop()!;
+    this.frame = this.frames.at(-1) ?? left;
+    return left;
   }
 
-  private jump(operands: number[]): void {
-    this.apply(functionType(operands));
-    this.frames[0].operands = [];
-    this.frames[0].unreachable = true;
+  private jump(operand: number): void {
+    this.pop(operand);
+    this.operandCount = this.frame.base;
+    this.frame.unreachable = true;
   }
 
   private apply({ params, results }: FunctionType): void {
-    for (const type of params.toReversed()) this.pop(type);
-    for (const type of results) this.push(type);
+    for (let index = params.length - 1; index >= 0; index--) this.pop(params[index]);
+    if (results.length > 0) this.push(results[0]);
   }
 
   private push(type: number): void {
-    this.frames[0].operands.push(type);
+    if (type === NO_RESULT) return;
+    this.operands[this.operandCount++] = type;
+    this.height = Math.max(this.height, this.operandCount);
   }
 
   private pop(expected: number): number {
-    const { operands, unreachable } = this.frames[0];
-    ensure(operands.length > 0 || unreachable, "P1: an operand is missing");
-    const actual = operands.pop() ?? ANY;
+    if (expected === NO_RESULT) return expected;
+    const isThere = this.operandCount > this.frame.base;
+    ensure(isThere || this.frame.unreachable, "P1: an operand is missing");
+    const actual = isThere ? this.operands[--this.operandCount] : ANY;
     ensure(actual === ANY || expected === ANY || actual === expected, "P1: a type is wrong");
     return actual === ANY ? expected : actual;
   }
+}
+
+function refuse(opcode: number): never {
+  throw new DecodeError(`P1, P2: opcode 0x${opcode.toString(16)} is not allowed`);
 }

@@ -1,4 +1,4 @@
-/** The host functions (H1 to H8). Each checks its arguments, charges, acts, and then allocates. */
+/** The host functions (H1 to H9). Each checks its arguments, charges, acts, and then allocates. */
 
 import { copyOf, isSame } from "../bytes.js";
 import { Check } from "../checks.js";
@@ -8,6 +8,7 @@ import { Abort, type HostFunctions, type Machine } from "./machine.js";
 import { flawIn } from "./module.js";
 import { CODE, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
 import { isVerified, nameOf, noteVerified } from "./verified.js";
+import { VERSIONS } from "./versions.js";
 
 function hash(machine: Machine, span: bigint, length: number): number {
   const input = machine.span(span);
@@ -57,6 +58,14 @@ function cellFor(machine: Machine, key: Uint8Array, fuel: number): Cell {
   return machine.state.cell(key);
 }
 
+const isOfCode = (key: Uint8Array) => isSame(key, CODE) || isSame(key, NEXT_CODE);
+
+function valueIn(machine: Machine, span: bigint): Uint8Array {
+  const value = machine.span(span);
+  if (value.length > MAX_VALUE_BYTES) throw new Abort();
+  return value;
+}
+
 /** H5 */
 function payToWrite(machine: Machine, cell: Cell, value: Buffer | null): void {
   const toll = machine.state.writeToll(cell);
@@ -89,16 +98,28 @@ export const HOST_FUNCTIONS: HostFunctions = {
 
   ext_storage_set_version_1(machine, keySpan: bigint, valueSpan: bigint) {
     const key = machine.key(keySpan);
-    const given = machine.span(valueSpan);
-    if (given.length > MAX_VALUE_BYTES) throw new Abort();
-    // Code costs more to set, and must be a valid program (H4).
-    const isCode = isSame(key, CODE) || isSame(key, NEXT_CODE);
+    const given = valueIn(machine, valueSpan);
+    // Code costs more to set, and must be a valid program of version 1 (H4).
+    const isCode = isOfCode(key);
     const fuel = 100_000 + 50 * key.length + (isCode ? 250 : 50) * given.length;
     const cell = cellFor(machine, key, fuel);
     const value = copyOf(given);
     payToWrite(machine, cell, value);
-    if (isCode && flawIn(value)) throw new Abort();
+    if (isCode && flawIn(value, VERSIONS.slice(0, 1))) throw new Abort();
     machine.state.write(cell, value);
+  },
+
+  ext_tessera_set_code_version_1(machine, keySpan: bigint, valueSpan: bigint) {
+    const key = machine.key(keySpan);
+    const given = valueIn(machine, valueSpan);
+    if (!isOfCode(key)) throw new Abort();
+    machine.charge(100_000 + 50 * (key.length + given.length));
+    const value = copyOf(given);
+    if (flawIn(value)) return 0;
+    const cell = machine.state.cell(key);
+    payToWrite(machine, cell, value);
+    machine.state.write(cell, value);
+    return 1;
   },
 
   ext_storage_clear_version_1(machine, keySpan: bigint) {

@@ -38,12 +38,16 @@ export function withFewestLoops(instructions: Instruction[]): Instruction[] {
 }
 
 function withLabels(branch: Instruction, relabel: (label: number) => number): Instruction {
-  const reader = new WasmReader(branch.bytes, 1);
+  const reader = new WasmReader(branch.source, branch.start + 1);
   const label = () => leb(relabel(reader.u32()));
   const table = branch.opcode === Op.BrTable ? list(reader.list("labels", Infinity, label)) : [];
-  return { ...branch, bytes: Buffer.from([branch.opcode, ...table, ...label()]) };
+  return madeOf([branch.opcode, ...table, ...label()], branch.fuel);
 }
 
 function asBlock(loop: Instruction): Instruction {
-  return { ...loop, opcode: Op.Block, bytes: Buffer.of(Op.Block, ...loop.bytes.subarray(1)) };
+  return madeOf([Op.Block, loop.source[loop.start + 1]], loop.fuel);
+}
+
+function madeOf(bytes: number[], fuel: number): Instruction {
+  return { opcode: bytes[0], source: Buffer.from(bytes), start: 0, end: bytes.length, fuel };
 }

@@ -8,7 +8,6 @@ import { PAGE_BYTES, type HostName, type Module } from "./module.js";
 import { MAX_KEY_BYTES, type Overlay } from "./overlay.js";
 
 const MAX_PAGES = 256;
-const FIRST_PAGE_FUEL = 8000;
 const ADDED_PAGE_FUEL = 32_000;
 
 /** C2 */
@@ -69,8 +68,9 @@ export class Machine {
   ) {
     this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
     this.bytes = Buffer.from((this.buffer = this.memory.buffer));
-    this.firstFuel =
-      5000 + FIRST_PAGE_FUEL * module.pages + byteLength(module.data.map(({ bytes }) => bytes));
+    const { firstPageFuel, dataBytesPerFuel } = module.version;
+    const dataBytes = byteLength(module.data.map(({ bytes }) => bytes));
+    this.firstFuel = 5000 + firstPageFuel * module.pages + Math.floor(dataBytes / dataBytesPerFuel);
     this.top = module.heapBase!;
     const hosts = [...module.imports, ...module.stubs.values()];
     const env = {

@@ -3,16 +3,15 @@
  * The program was checked before anything was added, so it cannot name the additions.
  *
  * All aborts are one outcome (P8), so fuel may go below zero for a while. It is tested only where
- * that could matter: on entering a function or a loop's turn, and whenever the host charges.
+ * that could matter: on entering a function or a loop's turn, before a copy or a fill, and whenever
+ * the host charges.
  */
 
 import { F64, functionType, I32, I64, NO_RESULT, Op, Section, WasmReader } from "./binary.js";
-import { leb, list, name, sized } from "./binary.js";
-import type { FunctionBody, Instruction } from "./body.js";
+import { COPY, FILL, leb, list, name, sized, WasmWriter } from "./binary.js";
+import { instructionsOf, type FunctionBody, type Instruction } from "./body.js";
 import { withFewestLoops } from "./loops.js";
 import type { Module } from "./module.js";
-
-export const stack = { limit: 16_384 };
 
 /** The added exports. Entries are exported under their index in the original module. */
 export interface Controls {
@@ -24,6 +23,7 @@ export interface Controls {
 }
 
 const TRAP_IF = [Op.If, NO_RESULT, Op.Unreachable, Op.End];
+const BULK_BYTES_PER_FUEL_LOG2 = 3;
 
 /** Control instructions all branch, call or are branched to, except these. */
 const endsRun = (opcode: number) =>
@@ -38,19 +38,28 @@ export class Meter {
   /** The functions whose bodies become calls of extensions, which are imported after `grow` (H7). */
   private readonly stubs: number[];
 
+  private readonly out = new WasmWriter();
+  private readonly test: number[];
+  private readonly beforeCharge: number[];
+  private readonly afterCharge: number[];
+
   constructor(private readonly module: Module) {
     this.stubs = [...module.stubs.keys()];
     this.fuel = leb(module.globals.length);
     this.frames = leb(module.globals.length + 1);
+    this.test = [Op.GlobalGet, ...this.fuel, Op.I64Const, 0, Op.I64LtS, ...TRAP_IF];
+    this.beforeCharge = [Op.GlobalGet, ...this.fuel, Op.I64Const];
+    this.afterCharge = [Op.I64Sub, Op.GlobalSet, ...this.fuel];
   }
 
   /** The result imports `env.grow` in place of `memory.grow`, and has no data segments. */
   write(): Uint8Array<ArrayBuffer> {
-    const { module } = this;
+    const { module, out } = this;
     const controls = this.controls();
     const growType = functionType([I32], I32);
     const types = [...module.types, growType, ...controls.map(({ type }) => type)];
-    const typeIndex = (type: typeof growType) => leb(types.indexOf(type));
+    const indices = new Map(types.map((type, index) => [type, leb(index)]));
+    const typeIndex = (type: typeof growType) => indices.get(type)!;
     const imported = module.imports.length;
     const defined = [...module.functions.slice(imported), ...controls.map(({ type }) => type)];
     const exportOf = (as: string, index: number) => [...name(as), 0, ...this.moved(index)];
@@ -80,13 +89,15 @@ export class Meter {
       [Section.Element]: module.elements.map(({ offset, functions }) =>
         [0, Op.I32Const, ...leb(offset), Op.End].concat(list(functions.map(this.moved, this))),
       ),
-      [Section.Code]: [
-        ...module.bodies.map((body, i) => sized(this.meterBody(body, imported + i))),
-        ...controls.map(({ code }) => sized([0, ...code, Op.End])),
-      ],
     };
-    const content = Object.entries(sections).map(([id, items]) => [+id].concat(sized(list(items))));
-    return Uint8Array.from([0, 0x61, 0x73, 0x6d, 1, 0, 0, 0].concat(...content));
+    out.add([0, 0x61, 0x73, 0x6d, 1, 0, 0, 0]);
+    for (const [id, items] of Object.entries(sections)) out.add([+id]).add(sized(list(items)));
+    out.add([Section.Code]).sized(() => {
+      out.add(leb(defined.length));
+      module.bodies.forEach((body, i) => out.sized(() => this.meterBody(body, imported + i)));
+      for (const { code } of controls) out.add(sized([0, ...code, Op.End]));
+    });
+    return out.written;
   }
 
   /** Fuel crosses to JavaScript as an f64, which holds it exactly and needs no BigInt. */
@@ -97,7 +108,15 @@ export class Meter {
     reset.push(Op.I32Const, 0, Op.GlobalSet, ...this.frames);
     const getFuel = [Op.GlobalGet, ...this.fuel, Op.F64ConvertI64S];
     const setFuel = [Op.LocalGet, 0, Op.I64TruncF64S, Op.GlobalSet, ...this.fuel];
+    const bulk = [
+      ...[Op.GlobalGet, ...this.fuel, Op.LocalGet, 2, Op.I32Const, BULK_BYTES_PER_FUEL_LOG2],
+      ...[Op.I32ShrU, Op.I64ExtendI32U, ...this.afterCharge, ...this.test],
+      ...[Op.LocalGet, 0, Op.LocalGet, 1, Op.LocalGet, 2, Op.Bulk],
+    ];
     return [
+      // Calls of these two stand for the instructions, since a test in place would add to the weight.
+      { name: "copy", type: functionType([I32, I32, I32]), code: [...bulk, COPY, 0, 0] },
+      { name: "fill", type: functionType([I32, I32, I32]), code: [...bulk, FILL, 0] },
       { name: "reset", type: functionType([]), code: reset },
       { name: "fuelLeft", type: functionType([], F64), code: getFuel },
       { name: "setFuelLeft", type: functionType([F64]), code: setFuel },
@@ -109,42 +128,48 @@ export class Meter {
     return leb(index < this.module.imports.length ? index : index + 1 + this.stubs.length);
   }
 
-  private meterBody({ size, locals, instructions }: FunctionBody, index: number): number[] {
-    const params = this.module.functions[index].params.length;
+  private meterBody(body: FunctionBody, index: number): void {
+    const { module, out } = this;
+    const { locals } = body;
     const ownFrames = leb(locals.length);
-    const code = list([...locals.slice(params), I32].map((type) => [1, type]));
-    const frame = 32 + locals.length + Math.floor(size / 8);
-    code.push(Op.GlobalGet, ...this.frames, Op.I32Const, ...leb(frame), Op.I32Add);
-    code.push(Op.LocalTee, ...ownFrames, Op.I32Const, ...leb(stack.limit), Op.I32GtU, ...TRAP_IF);
+    out.add(leb(locals.length - body.type.params.length + 1));
+    for (const type of [...locals.slice(body.type.params.length), I32]) out.add([1, type]);
+    const frame = 32 + locals.length + Math.floor(body.code.length / 8);
+    out.add([Op.GlobalGet, ...this.frames, Op.I32Const, ...leb(frame), Op.I32Add]);
+    out.add([Op.LocalTee, ...ownFrames, Op.I32Const, ...leb(module.version.frames)]);
+    out.add([Op.I32GtU, ...TRAP_IF]);
 
-    let run = { fuel: 10 + locals.length, tested: true, code: [] as number[] };
+    let [fuel, isTested] = [10 + locals.length, true];
     if (this.stubs.includes(index)) {
-      const extension = leb(this.module.imports.length + 1 + this.stubs.indexOf(index));
-      const operands = locals.flatMap((_, i) => [Op.LocalGet, i]);
-      return [...code, ...this.charge(run.fuel, true), ...operands, Op.Call, ...extension, Op.End];
+      const extension = leb(module.imports.length + 1 + this.stubs.indexOf(index));
+      this.charge(fuel, true);
+      out.add([...locals.flatMap((_, i) => [Op.LocalGet, i]), Op.Call, ...extension, Op.End]);
+      return;
     }
-    for (const instruction of withFewestLoops(instructions)) {
-      run.fuel += instruction.fuel;
-      run.code.push(...this.rewrite(instruction, ownFrames));
-      if (!endsRun(instruction.opcode)) continue;
-      code.push(...this.charge(run.fuel, run.tested), ...run.code);
-      run = { fuel: 0, tested: instruction.opcode === Op.Loop, code: [] };
+    const beforeCall = [Op.LocalGet, ...ownFrames, Op.GlobalSet, ...this.frames];
+    const instructions = withFewestLoops(instructionsOf(body, module));
+    for (let first = 0, last = 0; last < instructions.length; last++) {
+      const { opcode } = instructions[last];
+      fuel += instructions[last].fuel;
+      if (!endsRun(opcode)) continue;
+      this.charge(fuel, isTested);
+      while (first <= last) this.rewrite(instructions[first++], beforeCall);
+      [fuel, isTested] = [0, opcode === Op.Loop];
     }
-    return code;
   }
 
-  private charge(fuel: number, tested: boolean): number[] {
-    const left = [Op.GlobalGet, ...this.fuel];
-    const subtract = [...left, Op.I64Const, ...leb(fuel), Op.I64Sub, Op.GlobalSet, ...this.fuel];
-    const test = [...left, Op.I64Const, 0, Op.I64LtS, ...TRAP_IF];
-    return [...(fuel > 0 ? subtract : []), ...(tested ? test : [])];
+  private charge(fuel: number, isTested: boolean): void {
+    if (fuel > 0) this.out.add(this.beforeCharge).add(leb(fuel)).add(this.afterCharge);
+    if (isTested) this.out.add(this.test);
   }
 
-  private rewrite({ opcode, bytes }: Instruction, ownFrames: number[]): Iterable<number> {
-    if (opcode === Op.MemoryGrow) return [Op.Call, ...leb(this.module.imports.length)];
-    if (opcode !== Op.Call && opcode !== Op.CallIndirect) return bytes;
-    const call =
-      opcode === Op.Call ? [opcode, ...this.moved(new WasmReader(bytes, 1).u32())] : bytes;
-    return [Op.LocalGet, ...ownFrames, Op.GlobalSet, ...this.frames, ...call];
+  private rewrite({ opcode, source, start, end }: Instruction, beforeCall: number[]): unknown {
+    const { module, out } = this;
+    if (opcode === Op.Call || opcode === Op.CallIndirect) out.add(beforeCall);
+    if (opcode === Op.MemoryGrow) return out.add([Op.Call]).add(leb(module.imports.length));
+    if (opcode !== Op.Call && opcode !== Op.Bulk) return out.add(source, start, end);
+    const immediate = new WasmReader(source, start + 1).u32();
+    const callee = opcode === Op.Call ? immediate : module.functions.length + immediate - COPY;
+    return out.add([Op.Call]).add(this.moved(callee));
   }
 }

@@ -1,15 +1,15 @@
-/** Reads a module, and decides whether it is a valid program (P1 to P6). */
+/** Reads a module, and decides whether it is a valid program (P1 to P6, P13). */
 
 import { DecodeError, ensure } from "../codec/scale.js";
 import { functionType, I32, I64, Op, sameType, Section, WasmReader } from "./binary.js";
 import type { FunctionType } from "./binary.js";
-import { readBody, type FunctionBody } from "./body.js";
+import { checkBody, type FunctionBody } from "./body.js";
+import { VERSIONS, type Version } from "./versions.js";
 
 export const PAGE_BYTES = 65_536;
 
 const ENTRY_TYPE = functionType([I32, I32], I64);
 const ENTRIES = ["begin", "admit", "dispatch", "end", "validate", "nonce"];
-const PREAMBLE = "0061736d01000000";
 
 /** H1 */
 const HOST_TYPES = {
@@ -23,8 +23,11 @@ const HOST_TYPES = {
   ext_storage_clear_version_1: functionType([I64]),
   ext_storage_next_key_version_1: functionType([I64], I64),
 };
-/** H7 */
-const EXTENSION_TYPES = { ext_tessera_ecdsa_verify_version_1: functionType([I32, I64, I32], I32) };
+/** H7. Their types differ, so no function is the stub of two. */
+const EXTENSION_TYPES = {
+  ext_tessera_ecdsa_verify_version_1: functionType([I32, I64, I32], I32),
+  ext_tessera_set_code_version_1: functionType([I64, I64], I32),
+};
 const STUB = Buffer.of(0, Op.Unreachable, Op.End);
 type Extension = keyof typeof EXTENSION_TYPES;
 export type HostName = keyof typeof HOST_TYPES | Extension;
@@ -39,6 +42,7 @@ interface Global {
 
 /** Constructing one throws a DecodeError unless the code is a valid program. */
 export class Module {
+  readonly version: Version;
   types: FunctionType[] = [];
   imports: HostName[] = [];
   /** The type of each function, imported ones first. Each is an element of `types`. */
@@ -57,11 +61,15 @@ export class Module {
   data: { offset: number; bytes: Buffer }[] = [];
   /** The first of each name. */
   customSections = new Map<string, Buffer>();
+  private readonly sums = { locals: 0, weight: 0 };
 
-  constructor(code: Buffer) {
-    ensure(code.length <= 262_144, "P6: the module is too large");
+  constructor(code: Buffer, versions = VERSIONS) {
     const reader = new WasmReader(code);
-    ensure(reader.take(8).toString("hex") === PREAMBLE, "P1: not a WebAssembly 1.0 module");
+    const preamble = reader.take(8).toString("latin1");
+    const version = versions.find((it) => it.preamble === preamble);
+    ensure(!!version, "P1: not a WebAssembly 1.0 module");
+    ensure(code.length <= version.moduleBytes, "P6: the module is too large");
+    this.version = version;
     for (let last = Section.Custom; reader.remaining > 0;) {
       const id = reader.byte();
       ensure(id === Section.Custom || id > last, "P1: sections are repeated or out of order");
@@ -81,6 +89,7 @@ export class Module {
   }
 
   private readSection(id: Section, reader: WasmReader): unknown {
+    const { version } = this;
     switch (id) {
       case Section.Custom:
         return this.readCustom(reader);
@@ -89,7 +98,7 @@ export class Module {
       case Section.Import:
         return reader.list("imports", Infinity, () => this.readImport(reader));
       case Section.Function:
-        return reader.list("functions", 1024, () =>
+        return reader.list("functions", version.functions, () =>
           this.functions.push(reader.pick(this.types, "type")),
         );
       case Section.Table:
@@ -99,7 +108,7 @@ export class Module {
       case Section.Global:
         return reader.list("globals", 64, () => this.readGlobal(reader));
       case Section.Export: {
-        const names = reader.list("exports", 64, () => this.readExport(reader));
+        const names = reader.list("exports", version.exports, () => this.readExport(reader));
         return ensure(new Set(names).size === names.length, "P1: an export's name is repeated");
       }
       case Section.Start:
@@ -107,7 +116,7 @@ export class Module {
       case Section.Element:
         return reader.list("element segments", 64, () => this.readElements(reader));
       case Section.Code:
-        return reader.list("bodies", 1024, () => this.readCode(reader));
+        return reader.list("bodies", version.functions, () => this.readCode(reader));
       case Section.Data:
         return reader.list("data segments", 64, () => this.readData(reader));
       default:
@@ -117,13 +126,14 @@ export class Module {
 
   private readCustom(reader: WasmReader): void {
     const name = reader.name();
-    const content = reader.take(reader.remaining);
-    if (!this.customSections.has(name)) this.customSections.set(name, content);
+    const start = reader.skip(reader.remaining);
+    if (!this.customSections.has(name))
+      this.customSections.set(name, reader.source.subarray(start));
   }
 
   private readType(reader: WasmReader): void {
     reader.expect(0x60, "P1: a type is not a function's");
-    const params = reader.list("parameters", 16, () => reader.valueType());
+    const params = reader.list("parameters", this.version.parameters, () => reader.valueType());
     const results = reader.list("results", 1, () => reader.valueType());
     this.types.push({ params, results });
   }
@@ -135,7 +145,8 @@ export class Module {
       reader.expect(2, "P3: env.memory is not a memory");
       ensure(this.pages === 0 && !reader.flag(), "P3: the memory is repeated or has a maximum");
       this.pages = reader.u32();
-      return ensure(this.pages >= 1 && this.pages <= 16, "P3: the memory needs 1 to 16 pages");
+      const most = this.version.pages;
+ return ensure(this.pages >= 1 && this.pages <= most, `P3: the memory needs 1 to ${most} pages`);
     }
     ensure(Object.hasOwn(HOST_TYPES, name), "P3: an import is not a host function");
     ensure(!this.imports.includes(name), `P3: ${name} is imported twice`);
@@ -152,7 +163,7 @@ export class Module {
     this.tableSize = reader.u32();
     const most = bounded ? reader.u32() : this.tableSize;
     ensure(this.tableSize <= most, "P1: a table's maximum is below its minimum");
-    ensure(most <= 1024, "P6: the table is too large");
+    ensure(most <= this.version.tableSize, "P6: the table is too large");
   }
 
   private readGlobal(reader: WasmReader): void {
@@ -189,7 +200,8 @@ export class Module {
 
   private readElements(reader: WasmReader): void {
     const offset = readSegmentOffset(reader);
-    const room = this.elements.reduce((left, { functions }) => left - functions.length, 1024);
+    const { tableSize } = this.version;
+const room = this.elements.reduce((left, { functions }) => left - functions.length, tableSize);
     const functions = reader.list("elements", room, () => this.readDefinedFunction(reader));
     ensure(offset + functions.length <= (this.tableSize ?? -1), "P5: elements do not fit");
     this.elements.push({ offset, functions });
@@ -201,7 +213,11 @@ export class Module {
     ensure(type !== undefined, "P1: a body has no function");
     const [code, extension] = [reader.sized(), this.named.get(index)];
     if (extension && code.equals(STUB)) this.stubs.set(index, extension);
-    this.bodies.push(readBody(code, type, this));
+    const { sums, version } = this;
+    const body = checkBody(code, type, this);
+    ensure((sums.locals += body.locals.length) <= version.allLocals, "P13: too many locals in all");
+    ensure((sums.weight += body.weight) <= version.allWeights, "P13: too much weight in all");
+    this.bodies.push(body);
   }
 
   private readData(reader: WasmReader): void {
@@ -225,9 +241,9 @@ function readSegmentOffset(reader: WasmReader): number {
 }
 
 /** Why the code is not a valid program, if it is not. */
-export function flawIn(code: Buffer): string | undefined {
+export function flawIn(code: Buffer, versions = VERSIONS): string | undefined {
   try {
-    new Module(code);
+    new Module(code, versions);
     return undefined;
   } catch (error) {
     if (error instanceof DecodeError) return error.message;

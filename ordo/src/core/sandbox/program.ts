@@ -24,7 +24,8 @@ export class Program {
   /** The same for the same code. */
   readonly id: string;
   readonly module: Module;
-  private readonly compiled: WebAssembly.Module;
+  /** Only once it is called: a node often wants no more than its exports or sections. */
+  private compiled: WebAssembly.Module | undefined;
   private machine: Machine | undefined;
 
   /** Throws unless the code is a valid program. */
@@ -46,12 +47,12 @@ export class Program {
   private constructor(code: Buffer) {
     this.id = digest(code);
     this.module = new Module(code);
-    this.compiled = new WebAssembly.Module(new Meter(this.module).write());
   }
 
   call(call: Call): Outcome {
     const entry = this.module.entries.get(call.entry);
     if (entry === undefined) throw new Error(`the program has no entry ${call.entry}`);
+    this.compiled ??= new WebAssembly.Module(new Meter(this.module).write());
     const machine = (this.machine ??= new Machine(this.module, this.compiled, HOST_FUNCTIONS));
     const checkpoint = call.state.checkpoint();
     try {
