@@ -151,7 +151,7 @@ function* sizes() {
 
 /** These 13 branches have a height of 1. With 991 locals, each weighs 1,024. */
 const EVERY_BRANCH = `block void loop void i32.const 0 if void br 0 else return end call f1
-  call_indirect 1 0 br_if 0 br_table 3 0 0 0 0 end end`;
+  i32.const 0 call_indirect 1 0 i32.const 0 br_if 0 i32.const 0 br_table 3 0 0 0 0 end end`;
 
 function* weights() {
   const weighing = (branches: number): Func => ({
