@@ -99,7 +99,7 @@ export class WasmReader extends Reader {
   }
 
   /** Reads an index, and gives what it names. */
-  pick<T>(items: ArrayLike<T>, what: string): T {
+  pick<T>(items: readonly T[], what: string): T {
     return items[this.index(items.length, what)];
   }
 

@@ -3,7 +3,7 @@
 import { DecodeError, ensure } from "../codec/scale.js";
 import { COPY, FILL, functionType, I32, I64, NO_RESULT, Op, WasmReader } from "./binary.js";
 import type { FunctionType } from "./binary.js";
-import type { Version } from "./versions.js";
+import { VERSIONS, type Version } from "./versions.js";
 
 /** What a body may refer to. */
 interface Module {
@@ -27,8 +27,8 @@ export interface Instruction {
 export interface FunctionBody {
   code: Buffer;
   type: FunctionType;
-  /** Their types, starting with the parameters. */
-  locals: number[];
+  /** With the parameters. */
+  locals: number;
   weight: number;
 }
 
@@ -78,6 +78,8 @@ FUEL[Op.Bulk] = 30;
 const BULK_TYPE = functionType([I32, I32, I32]);
 /** The type of an operand in unreachable code. */
 const ANY = 0;
+/** Of the body that is being read. A few bytes declare them all, so they must cost next to nothing. */
+const localTypes = new Uint8Array(Math.max(...VERSIONS.map(({ locals }) => locals)));
 
 interface Frame {
   opcode: number;
@@ -102,7 +104,7 @@ export function instructionsOf({ code, type }: FunctionBody, module: Module): In
 
 class Checker {
   private readonly reader: WasmReader;
-  private readonly locals: number[];
+  private locals: number;
   /** Outermost first, which is the function's own. */
   private readonly frames: Frame[] = [];
   /** The innermost. */
@@ -118,11 +120,12 @@ class Checker {
     private readonly module: Module,
   ) {
     const reader = (this.reader = new WasmReader(code));
-    const locals = (this.locals = [...type.params]);
+    localTypes.set(type.params);
+    this.locals = type.params.length;
     for (let runs = reader.count("locals", Infinity); runs > 0; runs--) {
       const [count, type] = [reader.u32(), reader.valueType()];
-      ensure(locals.length + count <= module.version.locals, "P6: too many locals");
-      for (let added = 0; added < count; added++) locals.push(type);
+      ensure(this.locals + count <= module.version.locals, "P6: too many locals");
+      localTypes.fill(type, this.locals, (this.locals += count));
     }
   }
 
@@ -139,7 +142,7 @@ class Checker {
     }
     ensure(reader.remaining === 0, "P1: a function goes on after its end");
     ensure(this.height <= this.module.version.height, "P13: a function has too many operands");
-    const weight = (32 + locals.length + this.height) * this.branches;
+    const weight = (32 + locals + this.height) * this.branches;
     ensure(weight <= this.module.version.weight, "P13: a function's weight is too great");
     return { code: source, type, locals, weight };
   }
@@ -213,7 +216,7 @@ class Checker {
       case Op.LocalGet:
       case Op.LocalSet:
       case Op.LocalTee: {
-        const type = reader.pick(this.locals, "local");
+        const type = localTypes[reader.index(this.locals, "local")];
         if (opcode !== Op.LocalGet) this.pop(type);
         if (opcode !== Op.LocalSet) this.push(type);
         return;

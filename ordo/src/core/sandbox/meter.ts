@@ -131,19 +131,25 @@ export class Meter {
   private meterBody(body: FunctionBody, index: number): void {
     const { module, out } = this;
     const { locals } = body;
-    const ownFrames = leb(locals.length);
-    out.add(leb(locals.length - body.type.params.length + 1));
-    for (const type of [...locals.slice(body.type.params.length), I32]) out.add([1, type]);
-    const frame = 32 + locals.length + Math.floor(body.code.length / 8);
+    const ownFrames = leb(locals);
+    const reader = new WasmReader(body.code);
+    const declared = reader.list("locals", Infinity, () => [...leb(reader.u32()), reader.byte()]);
+    out.add(list([...declared, [1, I32]]));
+    const frame = 32 + locals + Math.floor(body.code.length / 8);
     out.add([Op.GlobalGet, ...this.frames, Op.I32Const, ...leb(frame), Op.I32Add]);
     out.add([Op.LocalTee, ...ownFrames, Op.I32Const, ...leb(module.version.frames)]);
     out.add([Op.I32GtU, ...TRAP_IF]);
 
-    let [fuel, isTested] = [10 + locals.length, true];
+    let [fuel, isTested] = [10 + locals, true];
     if (this.stubs.includes(index)) {
       const extension = leb(module.imports.length + 1 + this.stubs.indexOf(index));
       this.charge(fuel, true);
-      out.add([...locals.flatMap((_, i) => [Op.LocalGet, i]), Op.Call, ...extension, Op.End]);
+      out.add([
+        ...body.type.params.flatMap((_, i) => [Op.LocalGet, i]),
+        Op.Call,
+        ...extension,
+        Op.End,
+      ]);
       return;
     }
     const beforeCall = [Op.LocalGet, ...ownFrames, Op.GlobalSet, ...this.frames];

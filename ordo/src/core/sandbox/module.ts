@@ -146,7 +146,10 @@ export class Module {
       ensure(this.pages === 0 && !reader.flag(), "P3: the memory is repeated or has a maximum");
       this.pages = reader.u32();
       const most = this.version.pages;
- return ensure(this.pages >= 1 && this.pages <= most, `P3: the memory needs 1 to ${most} pages`);
+      return ensure(
+        this.pages >= 1 && this.pages <= most,
+        `P3: the memory needs 1 to ${most} pages`,
+      );
     }
     ensure(Object.hasOwn(HOST_TYPES, name), "P3: an import is not a host function");
     ensure(!this.imports.includes(name), `P3: ${name} is imported twice`);
@@ -201,7 +204,7 @@ export class Module {
   private readElements(reader: WasmReader): void {
     const offset = readSegmentOffset(reader);
     const { tableSize } = this.version;
-const room = this.elements.reduce((left, { functions }) => left - functions.length, tableSize);
+    const room = this.elements.reduce((left, { functions }) => left - functions.length, tableSize);
     const functions = reader.list("elements", room, () => this.readDefinedFunction(reader));
     ensure(offset + functions.length <= (this.tableSize ?? -1), "P5: elements do not fit");
     this.elements.push({ offset, functions });
@@ -215,7 +218,7 @@ const room = this.elements.reduce((left, { functions }) => left - functions.leng
     if (extension && code.equals(STUB)) this.stubs.set(index, extension);
     const { sums, version } = this;
     const body = checkBody(code, type, this);
-    ensure((sums.locals += body.locals.length) <= version.allLocals, "P13: too many locals in all");
+    ensure((sums.locals += body.locals) <= version.allLocals, "P13: too many locals in all");
     ensure((sums.weight += body.weight) <= version.allWeights, "P13: too much weight in all");
     this.bodies.push(body);
   }
