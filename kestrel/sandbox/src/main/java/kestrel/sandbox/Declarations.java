@@ -9,6 +9,7 @@ import java.util.Map;
 final class Declarations {
   static final int NO_TABLE = -1;
 
+  final Version version;
   final List<FunctionType> types = new ArrayList<>();
   final List<HostFunction> imports = new ArrayList<>();
   final List<FunctionType> functions = new ArrayList<>();
@@ -18,4 +19,8 @@ final class Declarations {
   final Map<Integer, HostFunction> extensions = new HashMap<>();
 
   int tableSize = NO_TABLE;
+
+  Declarations(Version version) {
+    this.version = version;
+  }
 }

@@ -10,7 +10,7 @@ public enum Flaw {
   SECTION("P1", "a section is unknown, repeated or out of order"),
   TAG("P1", "a type, kind or flag is unknown"),
   RESERVED_BYTE("P1", "a reserved byte is not zero"),
-  OPCODE("P1", "an instruction is not in WebAssembly 1.0"),
+  OPCODE("P1", "an instruction is not in WebAssembly 1.0, nor allowed by P13"),
   INDEX("P1", "an index names nothing"),
   RESULTS("P1", "a type has more than one result"),
   BODY_COUNT("P1", "functions and bodies differ in number"),
@@ -22,7 +22,7 @@ public enum Flaw {
   IMMUTABLE_GLOBAL("P1", "an immutable global is set"),
   FLOAT("P2", "it uses floating point"),
   START("P2", "it has a start function"),
-  MEMORY("P3", "its one memory must be env.memory, of 1 to 16 pages and with no maximum"),
+  MEMORY("P3", "its one memory must be env.memory, of 1 to 16 pages (32 by P13) and with no maximum"),
   IMPORT("P3", "an import is unknown, repeated or of the wrong type"),
   HEAP_BASE("P4", "it exports no immutable i32 global __heap_base"),
   ENTRY("P4", "an entry is missing or of the wrong type"),
@@ -31,7 +31,7 @@ public enum Flaw {
   INITIALIZER("P5", "an initializer is not one constant of the right type"),
   SEGMENT("P5", "a segment does not fit"),
   HEAP_BEYOND_MEMORY("P5", "__heap_base is beyond the memory"),
-  LIMIT("P6", "a limit is exceeded");
+  LIMIT("P6 or P13", "a limit is exceeded");
 
   private final String rule;
   private final String meaning;

@@ -26,7 +26,9 @@ final class PlainArithmetic {
       case I64_CLZ -> Long.numberOfLeadingZeros(a);
       case I64_CTZ -> Long.numberOfTrailingZeros(a);
       case I64_POPCNT -> Long.bitCount(a);
-      case I32_WRAP_I64 -> (int) a;
+      case I32_EXTEND8_S, I64_EXTEND8_S -> (byte) a;
+      case I32_EXTEND16_S, I64_EXTEND16_S -> (short) a;
+      case I32_WRAP_I64, I64_EXTEND32_S -> (int) a;
       case I64_EXTEND_I32_S -> a;
       case I64_EXTEND_I32_U -> a & LOW_HALF;
       default -> throw new IllegalArgumentException(op + " is not unary");

@@ -25,11 +25,13 @@ final class TypeStack {
   }
 
   private final WasmReader in;
+  private final Version version;
   private final List<@Nullable ValueType> operands = new ArrayList<>();
   private final List<Scope> scopes = new ArrayList<>();
   private int maxHeight;
 
-  TypeStack(WasmReader in) {
+  TypeStack(WasmReader in, Version version) {
+    this.version = version;
     this.in = in;
   }
 
@@ -48,7 +50,7 @@ final class TypeStack {
 
   void push(@Nullable ValueType type) {
     operands.add(type);
-    maxHeight = Math.max(maxHeight, operands.size());
+    maxHeight = Math.max(maxHeight, Limit.HEIGHT.check(version, operands.size()));
   }
 
   /** Pops an operand of this type, or of any if that is null, and says what is known of it. */
@@ -83,7 +85,7 @@ final class TypeStack {
   }
 
   void open(Op opener, @Nullable ValueType result) {
-    Limit.NESTING.check(scopes.size());
+    Limit.NESTING.check(version, scopes.size());
     scopes.add(new Scope(opener, result, operands.size()));
   }
 

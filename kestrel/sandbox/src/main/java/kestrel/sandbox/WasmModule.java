@@ -6,7 +6,7 @@ import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A module that obeys P1 to P6. Parsing is the only way to get one. */
+/** A module that obeys P1 to P6, or P13. Parsing is the only way to get one. */
 public final class WasmModule {
   record Global(ValueType type, boolean mutable, long initial) {}
 
@@ -68,7 +68,7 @@ public final class WasmModule {
    * @throws InvalidProgramException with the first flaw found
    */
   public static WasmModule parse(byte[] code) {
-    return new ModuleParser().parse(code.clone());
+    return new ModuleParser(code).parse();
   }
 
   public static boolean isValid(byte[] code) {
@@ -87,6 +87,10 @@ public final class WasmModule {
 
   public List<String> customSectionNames() {
     return List.copyOf(customSections.keySet());
+  }
+
+  Version version() {
+    return declared.version;
   }
 
   List<FunctionType> types() {

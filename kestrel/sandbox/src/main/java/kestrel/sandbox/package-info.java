@@ -1,11 +1,10 @@
 /**
  * Runs the chain's program: untrusted WebAssembly whose every step must come out the same on every
- * node (spec P1 to P11).
+ * node (spec P1 to P11, and P13).
  *
  * <p>Code goes through three forms. {@link kestrel.sandbox.WasmModule#parse} decides whether the
  * bytes are a valid program, and names the {@link kestrel.sandbox.Flaw} if not. {@link
- * kestrel.sandbox.Program#compile} turns a valid module into JVM classes, which cannot fail: the
- * limits of P6 are what make every function fit a JVM method. {@link kestrel.sandbox.Program#call}
+ * kestrel.sandbox.Program#compile} turns a valid module into JVM classes, which cannot fail: a function that is too large for one method is split. {@link kestrel.sandbox.Program#call}
  * runs one entry on a fresh {@link kestrel.sandbox.Instance}. An {@link
  * kestrel.sandbox.Interpreter} can take the compiler's place, for a second opinion.
  *

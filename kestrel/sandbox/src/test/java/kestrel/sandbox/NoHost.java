@@ -43,6 +43,11 @@ final class NoHost implements Host {
   }
 
   @Override
+  public int setCode(long key, long value, Instance caller) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void clear(long key, Instance caller) {
     throw new UnsupportedOperationException();
   }
