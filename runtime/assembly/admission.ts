@@ -9,6 +9,7 @@ import { Finding, Report, UNSIGNED_VERSION_4 } from "./reports";
 import { Sponsored } from "./sponsored";
 import { ABSENT } from "./storage";
 import { readVersion, Transaction } from "./transaction";
+import { stopEarlierNodes } from "./upload";
 import { CallFuel } from "./weights";
 import { Writer } from "./writer";
 
@@ -53,6 +54,7 @@ export function admit(context: Context, input: Reader, purpose: Purpose): Span {
   const bid = new Bid(transaction, transaction.paidLength(length), fuel, context);
   const fee = Amount.of(bid.price() + transaction.tip);
   if (fee.exceeds(account.spendable())) return refuse("fee");
+  if (fuel.schedulesUpload) stopEarlierNodes();
 
   const answer = new Writer(MAX_ANSWER_SIZE).u8(ACCEPTED);
   if (purpose == Purpose.Pool) {

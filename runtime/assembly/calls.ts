@@ -14,6 +14,7 @@ import { bond, register, release, stepDown, unbond } from "./staking";
 import { clearFrom, put, remove } from "./store";
 import { Transaction } from "./transaction";
 import { approve, cancel, Council, schedule, setCouncil } from "./upgrade";
+import { scheduleUploaded, upload } from "./upload";
 
 /** A pallet's index, then the call's. */
 export const enum Call {
@@ -38,6 +39,8 @@ export const enum Call {
   Approve = 0x0701,
   Cancel = 0x0702,
   SetCouncil = 0x0703,
+  Upload = 0x0704,
+  ScheduleUploaded = 0x0705,
   AsMultiThreshold1 = 0x0b00,
   AsMulti = 0x0b01,
   ApproveAsMulti = 0x0b02,
@@ -129,6 +132,10 @@ export function dispatch(
       return release(call.accountId());
     case Call.Schedule:
       return schedule(sender, call.bytes(), call.u32(), context.number, events);
+    case Call.Upload:
+      return upload(sender, call.u8(), call.encodedBytes());
+    case Call.ScheduleUploaded:
+      return scheduleUploaded(sender, call.u32(), call.u32(), context.number, events);
     case Call.Approve:
       return approve(sender, call.take(HASH_SIZE), events);
     case Call.Cancel:

@@ -22,6 +22,8 @@ export declare function ext_tessera_ecdsa_verify_version_1(
   message: Span,
   account: usize,
 ): i32;
+/** And this one (spec H9). */
+export declare function ext_tessera_set_code_version_1(key: Span, value: Span): i32;
 export declare function ext_storage_get_version_1(key: Span): Span;
 export declare function ext_storage_set_version_1(key: Span, value: Span): void;
 export declare function ext_storage_clear_version_1(key: Span): void;

@@ -65,6 +65,8 @@ export const enum Result {
   NotNewer = 0x0703,
   NoMetadata = 0x0704,
   NotScheduled = 0x0705,
+  NotUploaded = 0x0706,
+  TooLarge = 0x0707,
   MinimumThreshold = 0x0b00,
   AlreadyApproved = 0x0b01,
   TooFewSignatories = 0x0b03,

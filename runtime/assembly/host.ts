@@ -6,6 +6,7 @@ export {
   ext_crypto_ed25519_verify_version_1 as verifyEd25519,
   ext_crypto_sr25519_verify_version_2 as verifySr25519,
   ext_tessera_ecdsa_verify_version_1 as verifyEcdsa,
+  ext_tessera_set_code_version_1 as setCode,
   ext_storage_get_version_1 as storageGet,
   ext_storage_set_version_1 as set,
   ext_storage_clear_version_1 as clear,

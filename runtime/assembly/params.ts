@@ -14,6 +14,7 @@ export class Params {
   maxTransactions: u32;
   maxBodyBytes: u32;
   beginFuel: u64;
+  endFuel: u64;
   blockFuel: u64;
 
   constructor() {
@@ -24,7 +25,8 @@ export class Params {
     this.maxTransactions = stored.u32();
     this.maxBodyBytes = stored.u32();
     this.beginFuel = stored.u64();
-    stored.take(2 * sizeof<u64>()); // The fuel of admit and end.
+    stored.u64(); // The fuel of admit.
+    this.endFuel = stored.u64();
     this.blockFuel = stored.u64();
   }
 }

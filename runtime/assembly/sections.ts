@@ -1,6 +1,6 @@
 // What a program tells clients of itself, in its custom sections (spec P12).
 
-import { lengthOf, sameBytes, span } from "./bytes";
+import { addressOf, lengthOf, sameBytes, span } from "./bytes";
 import { Span } from "./host";
 import { Metadata } from "./metadata";
 import { Reader } from "./reader";
@@ -10,6 +10,11 @@ import { Writer } from "./writer";
 const WASM_HEADER_SIZE: u32 = 8;
 const CUSTOM_SECTION: u32 = 0;
 const API_SIZE: u32 = 12;
+
+/** Spec P13. The host must have validated the code. */
+export function isOfVersion1(code: Span): bool {
+  return load<u32>(addressOf(code), sizeof<u32>()) == 1;
+}
 
 /** Its `spec_version`, or 0 if it states none. The host must have validated the code. */
 export function specVersionOf(code: Span): u32 {

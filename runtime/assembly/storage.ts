@@ -48,6 +48,10 @@ function accountsKey(suffixSize: u32): Writer {
   return system(suffixSize).name(0xb99d880ec681799c, 0x0cf30e8886371da9);
 }
 
+function chunksKey(suffixSize: u32): Writer {
+  return upgrade(suffixSize).name(0x737485130cb0c317, 0x722077c82dfd0ea9);
+}
+
 export namespace Keys {
   export function account(id: AccountId): Span {
     return hashed(accountsKey(HASHED_SIZE), id);
@@ -255,6 +259,15 @@ export namespace Keys {
 
   export function highestVersion(): Span {
     return upgrade().name(0xf5be5b558964e25d, 0xf14f2ff7f7d66857).written();
+  }
+
+  /** The prefix of them all. */
+  export function chunks(): Span {
+    return chunksKey(0).written();
+  }
+
+  export function chunk(index: u32): Span {
+    return chunksKey(sizeof<u8>()).u8(index).written();
   }
 
   export function code(): Span {

@@ -2,9 +2,9 @@
 
 import { ACCOUNT_ID_SIZE, AccountId, HASH_SIZE, sameAccount, sameBytes, span } from "./bytes";
 import { Event, Events, Result } from "./events";
-import { blake2_256, clear, set, Span } from "./host";
+import { blake2_256, clear, set, setCode, Span } from "./host";
 import { Reader } from "./reader";
-import { hasMetadata, hasUnknownMetadata, specVersionOf } from "./sections";
+import { hasMetadata, hasUnknownMetadata, isOfVersion1, specVersionOf } from "./sections";
 import { ABSENT, get, getU32, Keys, setU32 } from "./storage";
 
 const MAX_COUNCIL: u32 = 16;
@@ -71,17 +71,22 @@ export function approve(sender: AccountId, hash: usize, events: Events): Result 
   return Result.Ok;
 }
 
-/** The host validates the code as it is stored (spec H4), so enacting it cannot abort `end`. */
+/** The host validates the code as it is stored (spec H4, H9), so enacting it cannot abort `end`. */
 export function schedule(
   sender: AccountId,
   code: Span,
   at: u32,
   number: u32,
   events: Events,
+  isUploaded: bool = false,
 ): Result {
   if (!Council.sitting().carries(code, sender)) return Result.NotAuthorized;
   if (at <= number || at - number < getU32(Keys.notice())) return Result.TooEarly;
-  set(Keys.nextCode(), code);
+  if (!isUploaded) {
+    set(Keys.nextCode(), code);
+  } else if (!setCode(Keys.nextCode(), code)) {
+    unreachable();
+  }
   if (!isNewer(code)) return Result.NotNewer;
   if (!hasMetadata(code) || hasUnknownMetadata(code)) return Result.NoMetadata;
   setU32(Keys.upgradeAt(), at);
@@ -116,7 +121,12 @@ export function enactIfDue(number: u32, failedProbation: bool, events: Events): 
     events.emit(Event.Cancelled);
     return;
   }
-  set(Keys.code(), code);
+  // Nodes that lack the extension can follow an upgrade to a program of version 1.
+  if (isOfVersion1(code)) {
+    set(Keys.code(), code);
+  } else {
+    setCode(Keys.code(), code);
+  }
   setU32(Keys.highestVersion(), specVersionOf(code));
   forgetUpgrade();
   events.emit(Event.CodeUpdated);

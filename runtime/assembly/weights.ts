@@ -10,6 +10,7 @@ import { Reader } from "./reader";
 import { SIGNATURE_SIZE } from "./signatures";
 import { Sponsored } from "./sponsored";
 import { Council } from "./upgrade";
+import { CHUNK_SIZE, MAX_CHUNKS } from "./upload";
 
 /** With the prefix, the owner and its length, the host's 512 (spec H2). */
 const MAX_KEY_SIZE: u32 = 446;
@@ -44,6 +45,11 @@ const STAKING_FUEL: u64 = 4_000_000;
 const RELEASE_FUEL: u64 = 200_000_000;
 const UPGRADE_FUEL: u64 = 4_000_000;
 const UPGRADE_FUEL_PER_BYTE: u64 = 300;
+const UPLOAD_FUEL_PER_BYTE: u64 = 60;
+/** It clears every chunk. */
+const ASSEMBLY_FUEL: u64 = 16_000_000;
+/** To read, copy, hash and store a byte, and to check it if it is metadata. */
+const ASSEMBLY_FUEL_PER_BYTE: u64 = 120;
 
 // The calls that one lies within, as bits. None may lie within its own kind, which bounds their number.
 const IN_BATCH: u32 = 1;
@@ -59,6 +65,7 @@ export class CallFuel {
   isSponsored: bool;
   /** Reaping writes one more path than the recipient's, and ends a batch's transfers. */
   mayReap: bool;
+  schedulesUpload: bool;
 
   /** Reads one call, and fails the reader if it is malformed. */
   constructor(call: Reader) {
@@ -155,6 +162,18 @@ function weigh(call: Reader, fuel: CallFuel, within: u32): u64 {
       const size = lengthOf(call.bytes(MAX_CODE_SIZE));
       call.u32();
       return UPGRADE_FUEL + UPGRADE_FUEL_PER_BYTE * size;
+    }
+    case Call.Upload:
+      // Otherwise one transaction could upload and schedule, unseen by `stopEarlierNodes`.
+      call.require((within & IN_BATCH) == 0);
+      call.require(call.u8() < MAX_CHUNKS);
+      return UPGRADE_FUEL + UPLOAD_FUEL_PER_BYTE * lengthOf(call.bytes(CHUNK_SIZE));
+    case Call.ScheduleUploaded: {
+      const size = call.u32();
+      call.u32();
+      call.require(size > 0 && size <= MAX_CHUNKS * CHUNK_SIZE);
+      fuel.schedulesUpload = true;
+      return ASSEMBLY_FUEL + ASSEMBLY_FUEL_PER_BYTE * size;
     }
     default:
       call.require(false);

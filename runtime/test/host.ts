@@ -59,6 +59,9 @@ export function compile(code: Uint8Array): WebAssembly.Module {
   return compiled.get(key)!;
 }
 
+/** On a state with this key, the host acts as a node that does not know spec H9. */
+export const LACKS_SET_CODE = "0xff";
+
 export function call(
   module: WebAssembly.Module,
   state: State,
@@ -121,6 +124,13 @@ export function call(
       accepts(sr25519Verify, at(signature, 64), read(message), at(key, 32)),
     ext_tessera_ecdsa_verify_version_1: (signature: number, message: bigint, account: number) =>
       accepts(secp256k1Verify, at(signature, 65), read(message), at(account, 32)),
+    // Like `set` here, it validates nothing, but that a program is not empty.
+    ext_tessera_set_code_version_1: (key: bigint, value: bigint) => {
+      if (state.has(LACKS_SET_CODE)) throw new WebAssembly.RuntimeError("unreachable");
+      if (value >> 32n === 0n) return 0;
+      write(keyOf(key), read(value));
+      return 1;
+    },
     ext_storage_get_version_1: (key: bigint) => placeOption(get(keyOf(key))),
     ext_storage_set_version_1: (key: bigint, value: bigint) => write(keyOf(key), read(value)),
     ext_storage_clear_version_1: (key: bigint) => write(keyOf(key)),

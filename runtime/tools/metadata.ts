@@ -395,7 +395,7 @@ function staking(table: TypeTable, types: Common): Pallet {
   };
 }
 
-function upgrade(table: TypeTable, { u32, bytes, account, hash }: Common): Pallet {
+function upgrade(table: TypeTable, { u8, u32, bytes, account, hash }: Common): Pallet {
   const council = { threshold: u32, members: table.vec(account) };
   return {
     name: "Upgrade",
@@ -406,12 +406,15 @@ function upgrade(table: TypeTable, { u32, bytes, account, hash }: Common): Palle
       map("Approvals", "Blake2_128Concat", account, hash),
       plain("At", u32),
       zerosIfAbsent(plain("HighestVersion", u32), 4),
+      map("Chunks", "Identity", u8, bytes),
     ],
     calls: {
       schedule: [0, { code: bytes, at: u32 }],
       approve: [1, { proposal: hash }],
       cancel: [2],
       set_council: [3, council],
+      upload: [4, { index: u8, chunk: bytes }],
+      schedule_uploaded: [5, { length: u32, at: u32 }],
     },
     events: {
       Scheduled: [0, { at: u32 }],
@@ -426,6 +429,8 @@ function upgrade(table: TypeTable, { u32, bytes, account, hash }: Common): Palle
       NotNewer: [3],
       NoMetadata: [4],
       NotScheduled: [5],
+      NotUploaded: [6],
+      TooLarge: [7],
     },
   };
 }

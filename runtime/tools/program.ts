@@ -6,6 +6,7 @@ import { fileURLToPath } from "node:url";
 import { stringToU8a, u8aConcat } from "@polkadot/util";
 import asc from "assemblyscript/asc";
 import { listedApis } from "./apis.js";
+import { unsigned } from "./binary.js";
 import { metadata, runtimeVersion } from "./metadata.js";
 import { withStubs } from "./stubs.js";
 import type { Edition } from "./version.js";
@@ -51,13 +52,9 @@ async function compile(
   return withStubs(code);
 }
 
-function leb128(value: number): number[] {
-  return value < 0x80 ? [value] : [(value & 0x7f) | 0x80, ...leb128(value >>> 7)];
-}
-
 function customSection(name: string, contents: Uint8Array): Uint8Array {
-  const body = u8aConcat(leb128(name.length), stringToU8a(name), contents);
-  return u8aConcat([0], leb128(body.length), body);
+  const body = u8aConcat(unsigned(name.length), stringToU8a(name), contents);
+  return u8aConcat([0], unsigned(body.length), body);
 }
 
 /** `edited` holds sources to use in place of the files, by names such as `assembly/roll.ts`. */

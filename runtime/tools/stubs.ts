@@ -2,31 +2,37 @@
 
 import binaryen from "assemblyscript/binaryen";
 
-const ECDSA = "ext_tessera_ecdsa_verify_version_1";
+const EXTENSIONS = ["ext_tessera_ecdsa_verify_version_1", "ext_tessera_set_code_version_1"];
 
 /** This follows the optimizer, which would drop all code after a call to a stub. */
 export function withStubs(code: Uint8Array): Uint8Array {
-  return rewritten(code, (module) => {
-    const functions = Array.from({ length: module.getNumFunctions() }, (_, index) =>
-      binaryen.getFunctionInfo(module.getFunctionByIndex(index)),
-    );
-    for (const { name, params, results } of functions.filter(({ base }) => base === ECDSA)) {
-      module.removeFunction(name);
-      module.addFunction(name, params, results, [], module.unreachable());
-      module.addFunctionExport(name, ECDSA);
-    }
-  });
+  return rewritten(code, addStubs);
+}
+
+export function addStubs(module: binaryen.Module): void {
+  for (const { name, base, params, results } of functionsOf(module)) {
+    if (!base || !EXTENSIONS.includes(base)) continue;
+    module.removeFunction(name);
+    module.addFunction(name, params, results, [], module.unreachable());
+    module.addFunctionExport(name, base);
+  }
+}
+
+export function functionsOf(module: binaryen.Module): binaryen.FunctionInfo[] {
+  return Array.from({ length: module.getNumFunctions() }, (_, index) =>
+    binaryen.getFunctionInfo(module.getFunctionByIndex(index)),
+  );
 }
 
 /** The reverse, for an engine that can supply only imports. */
 export function withImports(code: Uint8Array): Uint8Array {
   return rewritten(code, (module) => {
-    const stub = module.getExport(ECDSA);
-    if (!stub) return;
-    const name = binaryen.getExportInfo(stub).value;
-    const { params, results } = binaryen.getFunctionInfo(module.getFunction(name));
-    module.removeFunction(name);
-    module.addFunctionImport(name, "env", ECDSA, params, results);
+    for (const extension of EXTENSIONS.filter((each) => module.getExport(each))) {
+      const name = binaryen.getExportInfo(module.getExport(extension)).value;
+      const { params, results } = binaryen.getFunctionInfo(module.getFunction(name));
+      module.removeFunction(name);
+      module.addFunctionImport(name, "env", extension, params, results);
+    }
   });
 }
 

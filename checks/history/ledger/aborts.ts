@@ -21,7 +21,7 @@ const FREE_REWRITE = 300_000;
 export function mayAbort(state: State, sender: Hex, call: Call): boolean {
   const parts = partsOf(call);
   const has = (...names: Call["name"][]) => parts.some(({ name }) => names.includes(name));
-  if (has("compute", "schedule")) return true;
+  if (has("compute", "schedule", "scheduleUploaded")) return true;
   if (!has("put", "clearFrom")) return false;
 
   const clears = sum(parts.map(itemsOf));

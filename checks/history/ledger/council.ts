@@ -1,13 +1,17 @@
 // The council's calls.
 
 import { blake256 } from "../crypto.js";
-import { Cursor, type Hex, uint, unhex } from "../scale.js";
+import { Cursor, type Hex, prefixed, uint, unhex } from "../scale.js";
 import { Failure } from "./events.js";
 import { hasMetadata, hasUnknownMetadata, versionOf } from "./sections.js";
-import { hashedKey, Key, type State } from "./state.js";
-import { type Named, readCouncil } from "./transactions.js";
+import { Stake } from "./stake/records.js";
+import { hashedKey, Key, keyOf, type State } from "./state.js";
+import { CHUNK_SIZE, MAX_CHUNKS, type Named, readCouncil } from "./transactions.js";
 
-type CouncilCall = Named<"schedule" | "approve" | "cancel" | "setCouncil">;
+/** In `Params` (spec X9). */
+const END_FUEL_AT = 37;
+
+type CouncilCall = Named<"schedule" | "upload" | "scheduleUploaded" | "approve" | "cancel" | "setCouncil">;
 
 export function dispatch(state: State, sender: Hex, call: CouncilCall): Failure | void {
   const { threshold, members } = readCouncil(state.read(Key.Council, 5));
@@ -34,6 +38,14 @@ export function dispatch(state: State, sender: Hex, call: CouncilCall): Failure 
       return state.events.emit("Cancelled");
     case "schedule":
       return carries(call.code) ? schedule(state, call) : Failure.NotAuthorized;
+    case "upload":
+      return state.set(chunkKey(call.index), prefixed(call.chunk));
+    case "scheduleUploaded": {
+      if (!canBeEnacted(state, call)) return Failure.TooLarge;
+      const code = takeUpload(state, call.length);
+      if (!code) return Failure.NotUploaded;
+      return carries(code) ? schedule(state, { code, at: call.at }) : Failure.NotAuthorized;
+    }
     case "setCouncil":
       return carries(call.encoded) ? setCouncil(state, call.encoded) : Failure.NotAuthorized;
   }
@@ -51,7 +63,30 @@ export function noteVersion(state: State, version: number): void {
   }
 }
 
-function schedule(state: State, { code, at }: Named<"schedule">): Failure | void {
+function chunkKey(index: number): Hex {
+  return keyOf(Key.Chunks, uint(1, index));
+}
+
+function canBeEnacted(state: State, { length, at }: Named<"scheduleUploaded">): boolean {
+  const { period, epoch } = new Stake(state);
+  const election = period > 0 && at % epoch === 0 ? 160e6 : 0;
+  const endFuel = state.trie.get(Key.Params)?.readBigUInt64LE(END_FUEL_AT) || 400e6;
+  return 32e6 + 64 * length + election <= endFuel;
+}
+
+function takeUpload(state: State, length: number): Buffer | undefined {
+  const chunks: Buffer[] = [];
+  for (let left = length; left > 0; left -= CHUNK_SIZE) {
+    const stored = state.trie.get(chunkKey(chunks.length));
+    const chunk: Buffer | undefined = stored && new Cursor(stored).bytes(CHUNK_SIZE);
+    if (chunk?.length !== Math.min(left, CHUNK_SIZE)) return undefined;
+    chunks.push(chunk);
+  }
+  for (let index = 0; index < MAX_CHUNKS; index++) state.set(chunkKey(index), undefined);
+  return Buffer.concat(chunks);
+}
+
+function schedule(state: State, { code, at }: { code: Buffer; at: number }): Failure | void {
   if (at - state.number < Math.max(1, Number(state.uint(Key.Notice)))) return Failure.TooEarly;
   if (!isNewer(state, code)) return Failure.NotNewer;
   if (!hasMetadata(code)) return Failure.NoMetadata;

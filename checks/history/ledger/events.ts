@@ -72,6 +72,8 @@ export const Failure = {
   NotNewer: "0x030703000000",
   NoMetadata: "0x030704000000",
   NotScheduled: "0x030705000000",
+  NotUploaded: "0x030706000000",
+  TooLarge: "0x030707000000",
   MinimumThreshold: "0x030b00000000",
   AlreadyApproved: "0x030b01000000",
   TooFewSignatories: "0x030b03000000",

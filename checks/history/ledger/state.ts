@@ -58,6 +58,7 @@ export const Key = {
   Notice: prefix("Upgrade", "Notice"),
   HighestVersion: prefix("Upgrade", "HighestVersion"),
   Approvals: prefix("Upgrade", "Approvals"),
+  Chunks: prefix("Upgrade", "Chunks"),
   At: prefix("Upgrade", "At"),
   Stake: hex(Buffer.from(":stake")),
   Draw: hex(Buffer.from(":draw:")),

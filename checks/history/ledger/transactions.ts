@@ -9,6 +9,9 @@ import {
 } from "../crypto.js";
 import { concat, Cursor, hex, type Hex, uint } from "../scale.js";
 
+export const CHUNK_SIZE = 262_144;
+export const MAX_CHUNKS = 16;
+
 export type Call = { weight: number } & (
   | { name: "transfer"; dest: Hex; value: bigint | "all"; keepAlive: boolean }
   | { name: "put"; key: Buffer; value: Buffer | undefined }
@@ -24,6 +27,8 @@ export type Call = { weight: number } & (
   | { name: "release"; key: Hex }
   | { name: "cancel" }
   | { name: "schedule"; code: Buffer; at: number }
+  | { name: "upload"; index: number; chunk: Buffer }
+  | { name: "scheduleUploaded"; length: number; at: number }
   | { name: "approve"; proposal: Hex }
   | { name: "setCouncil"; encoded: Buffer }
 );
@@ -89,7 +94,7 @@ export function isOffered(call: Call, version: number, hasCompute: boolean): boo
     if (one.name === "compute") return hasCompute;
     if (version >= 6) return true;
     if (one.name === "batch") return one.onFailure === "undo" && one.calls.length <= 16;
-    return !["remark", "multisig", "sponsored"].includes(one.name);
+    return !["remark", "multisig", "sponsored", "upload", "scheduleUploaded"].includes(one.name);
   });
 }
 
@@ -292,6 +297,16 @@ function readCall(cursor: Cursor, within: Call["name"][]): Call {
     case "0700": {
       const code = cursor.bytes(262_144);
       return { name: "schedule", code, at: cursor.number(4), weight: weight + 300 * code.length };
+    }
+    case "0704": {
+      const [index, chunk] = [cursor.number(1), cursor.bytes(CHUNK_SIZE)];
+      cursor.require(index < MAX_CHUNKS && !within.includes("batch"));
+      return { name: "upload", index, chunk, weight: weight + 60 * chunk.length };
+    }
+    case "0705": {
+      const [length, at] = [cursor.number(4), cursor.number(4)];
+      cursor.require(length > 0 && length <= MAX_CHUNKS * CHUNK_SIZE);
+      return { name: "scheduleUploaded", length, at, weight: 16e6 + 120 * length };
     }
     case "0701":
       return { name: "approve", proposal: cursor.hash(), weight };

@@ -14,6 +14,8 @@ extern "C" {
     fn ext_crypto_sr25519_verify_version_2(signed: *const u8, text: u64, key: *const u8) -> i32;
     /// The build turns this import into a stub (spec H7).
     fn ext_tessera_ecdsa_verify_version_1(signed: *const u8, text: u64, id: *const u8) -> i32;
+    /// And this one (spec H9).
+    fn ext_tessera_set_code_version_1(key: u64, value: u64) -> i32;
     fn ext_storage_get_version_1(key: u64) -> u64;
     fn ext_storage_set_version_1(key: u64, value: u64);
     fn ext_storage_clear_version_1(key: u64);
@@ -66,6 +68,11 @@ pub fn get(key: &[u8]) -> Option<&'static [u8]> {
 
 pub fn set(key: &[u8], value: &[u8]) {
     unsafe { ext_storage_set_version_1(span(key), span(value)) }
+}
+
+/// `None` unless it is a valid program.
+pub fn set_code(key: &[u8], code: &[u8]) -> Option<()> {
+    (unsafe { ext_tessera_set_code_version_1(span(key), span(code)) } == 1).then_some(())
 }
 
 pub fn clear(key: &[u8]) {

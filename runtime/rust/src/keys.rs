@@ -16,6 +16,7 @@ pub const COUNCIL: Item = Item(UPGRADE, 0xaebd463ed9925c488c112434d61debc0);
 pub const NOTICE: Item = Item(UPGRADE, 0xdcee47eef65f1bc00ab7a84865da4026);
 pub const APPROVALS: Item = Item(UPGRADE, 0x3c9c1284130706f5aea0c8b3d4c54d89);
 pub const UPGRADE_AT: Item = Item(UPGRADE, 0x8fd67ef5ae5bdb5ba4cc9d6b38da65dc);
+pub const CHUNKS: Item = Item(UPGRADE, 0x737485130cb0c317722077c82dfd0ea9);
 
 impl Item {
     pub fn key(&self) -> Vec<u8> {

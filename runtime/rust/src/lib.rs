@@ -10,6 +10,7 @@ mod scale;
 mod transaction;
 
 use accounts::{Account, AccountId};
+use council::{CHUNK_SIZE, MAX_CHUNKS};
 use scale::Reader;
 use transaction::{Transaction, MAX_PERIOD};
 
@@ -36,6 +37,8 @@ pub enum Call<'a> {
     Transfer { to: AccountId, amount: u128 },
     Schedule { code: &'a [u8], at: u32 },
     Approve { proposal: host::Hash },
+    Upload { index: u8, encoded: &'a [u8] },
+    ScheduleUploaded { length: usize, at: u32 },
 }
 
 impl<'a> Call<'a> {
@@ -55,6 +58,17 @@ impl<'a> Call<'a> {
             [7, 1] => Some(Call::Approve {
                 proposal: input.array()?,
             }),
+            [7, 4] => {
+                let [index] = input.array()?;
+                let encoded = input.0;
+                let fits = input.bytes()?.len() <= CHUNK_SIZE && index < MAX_CHUNKS;
+                fits.then_some(Call::Upload { index, encoded })
+            }
+            [7, 5] => {
+                let (length, at) = (input.u32()? as usize, input.u32()?);
+                let fits = length <= CHUNK_SIZE * usize::from(MAX_CHUNKS);
+                fits.then_some(Call::ScheduleUploaded { length, at })
+            }
             _ => None,
         }
     }
@@ -62,6 +76,8 @@ impl<'a> Call<'a> {
     fn fuel(&self) -> u64 {
         match self {
             Call::Schedule { code, .. } => 20_000_000 + 300 * code.len() as u64,
+            Call::Upload { encoded, .. } => 4_000_000 + 60 * encoded.len() as u64,
+            Call::ScheduleUploaded { length, .. } => 36_000_000 + 120 * *length as u64,
             _ => 2_000_000,
         }
     }
@@ -71,6 +87,10 @@ impl<'a> Call<'a> {
             Call::Transfer { to, amount } => accounts::transfer(sender, to, amount),
             Call::Schedule { code, at } => council::schedule(sender, code, at, context.number),
             Call::Approve { proposal } => council::approve(sender, &proposal),
+            Call::Upload { index, encoded } => council::upload(sender, index, encoded),
+            Call::ScheduleUploaded { length, at } => {
+                council::schedule(sender, &council::take_upload(length)?, at, context.number)
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Measures one node.",
     subcommands = {
+      CompileBench.class,
       ImportBench.class,
       JoinBench.class,
       MemberBench.class,

@@ -1,5 +1,7 @@
 package lab.diff;
 
+import kestrel.crypto.Hash;
+import lab.wasm.LargePrograms;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -93,7 +95,9 @@ record Upgrades(Stage stage) {
   Branch abandoned(Branch start) {
     Program next = otherThanRunning(start);
     Branch upgraded = start.fork();
-    stage.grow(upgraded, schedule(upgraded, codeOf(next)) + stage.dice.nextInt(1, 5));
+    // The first program takes no uploads.
+    int wait = next == Program.FIRST ? upload(upgraded, next) : schedule(upgraded, codeOf(next));
+    stage.grow(upgraded, wait + stage.dice.nextInt(1, 5));
     countIfRunning(upgraded, next, "enacted, then reorged away");
     new Forks(stage).overtake(start, upgraded);
     return start;
@@ -151,6 +155,28 @@ record Upgrades(Stage stage) {
     Call.Upgrade upgrade =
         new Call.Upgrade(stamped(code, branch), branch.head().number() + 1 + wait);
     stage.extend(propose(stage.lightOffer(branch), "upgrade", upgrade));
+    return wait;
+  }
+
+  /** The same for the program in version 2, after attempts that fail for a chunk. */
+  private int upload(Branch branch, Program program) {
+    int bytes = stage.dice.nextInt(300_000, 600_000);
+    byte[] code = stamped(LargePrograms.enlarged(program.code(), bytes, stage.dice), branch);
+    List<Call.Upload> chunks = Call.Upload.allOf(code);
+    Call.Upload last = chunks.getLast();
+    int wait = Cast.NOTICE_BLOCKS + stage.dice.nextInt(3);
+    Call schedule = new Call.ScheduleUploaded(code.length, branch.head().number() + 2 + wait);
+    Offer first = stage.lightOffer(branch).add("upload by a stranger", stage.traffic.user(), last);
+    chunks.subList(0, last.index()).forEach(chunk -> first.add("upload", member(2), chunk));
+    stage.extend(first.add("upgrade with a chunk missing", member(0), schedule));
+    stage.extend(
+        stage
+            .lightOffer(branch)
+            .add("approving", member(1), new Call.Approve(Hash.of(code)))
+            .add("upload", member(0), new Call.Upload(last.index(), new byte[last.chunk().length]))
+            .add("upgrade with a wrong chunk", member(0), schedule)
+            .add("upload", member(0), last)
+            .add("uploaded upgrade", member(0), schedule));
     return wait;
   }
 

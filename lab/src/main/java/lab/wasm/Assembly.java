@@ -41,13 +41,18 @@ public final class Assembly {
     START,
     ELEMENT,
     CODE,
-    DATA
+    DATA;
+
+    int id() {
+      return ordinal() + 1;
+    }
   }
 
   private final Map<Section, List<byte[]>> sections = new EnumMap<>(Section.class);
   private final List<HostFunction> imports;
   private final List<Body> bodies = new ArrayList<>();
   private final Code trailer = new Code();
+  private boolean isMarked;
 
   /** Starts with what P3 and P4 ask of all: the memory as import 0, the heap's base as global 0. */
   Assembly(List<HostFunction> imports, int pages, int heapBase) {
@@ -79,6 +84,17 @@ public final class Assembly {
         .toBytes();
   }
 
+  static Code preamble(boolean isMarked) {
+    Code magic = Code.of(0, 'a', 's', 'm');
+    return isMarked ? magic.op('T', 'S', 'R', '2') : magic.op(1, 0, 0, 0);
+  }
+
+  /** Makes it a program of version 2 (P13). */
+  Assembly marked() {
+    isMarked = true;
+    return this;
+  }
+
   static Code importOf(String name) {
     return new Code().name("env").name(name);
   }
@@ -91,7 +107,7 @@ public final class Assembly {
   public byte[] encode(List<byte[]> statements) {
     Set<byte[]> kept = Collections.newSetFromMap(new IdentityHashMap<>());
     kept.addAll(statements);
-    Code module = Code.of(0, 'a', 's', 'm', 1, 0, 0, 0);
+    Code module = preamble(isMarked);
     for (Section section : Section.values()) {
       List<byte[]> entries = section == Section.CODE ? code(kept) : entries(section);
       if (!entries.isEmpty()) {
@@ -99,7 +115,7 @@ public final class Assembly {
             section == Section.START
                 ? Code.of().raw(entries.getFirst())
                 : Code.of().vector(entries);
-        module.op(section.ordinal() + 1).sized(content.toBytes());
+        module.op(section.id()).sized(content.toBytes());
       }
     }
     return module.raw(trailer.toBytes()).toBytes();

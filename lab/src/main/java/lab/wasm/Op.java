@@ -55,6 +55,9 @@ final class Op {
   static final int I32_WRAP = 0xa7;
   static final int I64_EXTEND_S = 0xac;
   static final int I64_EXTEND_U = 0xad;
+  static final int I32_EXTEND8 = 0xc0;
+  static final int I64_EXTEND8 = 0xc2;
+  static final int BULK = 0xfc;
 
   private Op() {}
 }

@@ -22,6 +22,8 @@ final class StackFunction {
   private static final int LOOP_LABEL = 0;
 
   private static final int MAX_NESTING = 5;
+  private static final int MAX_WAITING = 200;
+  private static final int OBSERVE = 21;
   private static final int MALLOC = 0;
   private static final List<Long> FAR_OFFSETS =
       List.of(65_535L, 65_400L, 0x7fff_ffffL, 0xffff_fff0L, 0xffff_ffffL);
@@ -29,6 +31,8 @@ final class StackFunction {
   private final Dice dice;
   private final Type type;
   private final List<Callee> callees;
+  private final boolean isMarked;
+  private final boolean isCalm;
   private final List<Integer> locals;
   private final List<byte[]> statements = new ArrayList<>();
 
@@ -39,25 +43,32 @@ final class StackFunction {
   private Deque<Integer> stack = new ArrayDeque<>();
 
   private Code code = new Code();
-  private int stepsLeft = 300;
+  private int stepsLeft;
 
-  /** Each callee's place in the list is also its slot in the table. */
-  StackFunction(Dice dice, Type type, List<Callee> callees) {
+  /**
+   * @param callees each one's place in the list is also its slot in the table
+   * @param isCalm whether to keep from most traps, so that a long program gets to its end
+   */
+  StackFunction(Dice dice, Type type, List<Callee> callees, boolean isMarked, boolean isCalm) {
+    this.isMarked = isMarked;
+    this.isCalm = isCalm;
     this.dice = dice;
     this.type = type;
     this.callees = callees;
     locals = new ArrayList<>(type.parameters());
   }
 
-  Body draw() {
-    int declared = 1 + dice.nextInt(dice.oneOf(5, 40));
+  /** A long one is more than one JVM method holds. */
+  Body draw(boolean isLong) {
+    stepsLeft = isLong ? 5000 : 300;
+    int declared = 1 + dice.nextInt(dice.oneOf(5, isLong ? 1000 : 40));
     Code declarations = new Code().number(declared);
     for (int i = 0; i < declared; i++) {
       locals.add(anyType());
       declarations.op(1, locals.getLast());
     }
     labels.add(type.result());
-    for (int left = dice.nextInt(120); left > 0 && stepsLeft-- > 0; left--) {
+    for (int left = isLong ? 3000 : dice.nextInt(120); left > 0 && stepsLeft-- > 0; left--) {
       step();
       if (stack.isEmpty()) {
         statements.add(code.toBytes());
@@ -74,7 +85,7 @@ final class StackFunction {
 
   private void step() {
     int top = stack.isEmpty() ? anyType() : stack.peek();
-    switch (dice.nextInt(24)) {
+    switch (stack.size() > MAX_WAITING ? OBSERVE : dice.nextInt(isMarked ? 26 : 24)) {
       case 0, 1, 2, 3, 4 -> stack.push(leaf(anyType()));
       case 5, 6, 7, 8, 9 -> binary(top);
       case 10 -> unary(top);
@@ -86,7 +97,9 @@ final class StackFunction {
       case 18 -> nest();
       case 19 -> branch();
       case 20 -> call();
-      case 21 -> observe();
+      case OBSERVE -> observe();
+      case 24 -> extendSign(top);
+      case 25 -> bulk();
       case 22 -> useMemory();
       default -> {
         int local = anyLocal();
@@ -104,7 +117,7 @@ final class StackFunction {
       leaf(of);
     }
     int number = dice.nextInt(Integers.BINARY + Integers.COMPARISONS);
-    if (Integers.divides(number) && !dice.oneIn(20)) {
+    if (Integers.divides(number) && !dares(20)) {
       code.constant(of, 1).op(Integers.binary(of, Integers.OR));
     }
     if (number < Integers.BINARY) {
@@ -121,6 +134,29 @@ final class StackFunction {
     int number = dice.nextInt(Integers.UNARY + 2);
     code.op(number < Integers.UNARY ? Integers.unary(of, number) : Integers.comparison(of, 0));
     stack.push(number < Integers.UNARY ? of : I32);
+  }
+
+  private void extendSign(int of) {
+    take(of);
+    code.op(of == I32 ? Op.I32_EXTEND8 + dice.nextInt(2) : Op.I64_EXTEND8 + dice.nextInt(3));
+    stack.push(of);
+  }
+
+  private void bulk() {
+    address();
+    boolean copies = dice.nextBoolean();
+    value(I32);
+    if (copies) {
+      code.i32(255).op(Op.I32_AND);
+    }
+    value(I32);
+    code.i32(dares(100) ? -1 : 127).op(Op.I32_AND, Op.BULK);
+    code.raw((copies ? Code.of(10, 0, 0) : Code.of(11, 0)).toBytes());
+  }
+
+  /** Whether to make a choice that is likely to end the call. */
+  private boolean dares(int odds) {
+    return dice.oneIn(odds) && !isCalm;
   }
 
   private int write(int opcode) {
@@ -191,7 +227,7 @@ final class StackFunction {
   private void branch() {
     int depth = dice.nextInt(labels.size());
     int carried = carriedTo(depth);
-    if (carried == LOOP_LABEL || (depth == labels.size() - 1 && !dice.oneIn(5))) {
+    if (carried == LOOP_LABEL || (depth == labels.size() - 1 && !dares(5))) {
       return;
     }
     take(carried);
@@ -221,8 +257,9 @@ final class StackFunction {
     if (dice.nextBoolean()) {
       code.with(Op.CALL, callee.function());
     } else {
-      code.i32(dice.oneIn(50) ? dice.nextInt(8) - 1 : slot);
-      code.with(Op.CALL_INDIRECT, callee.typeIndex()).op(0);
+      code.i32(dares(50) ? dice.nextInt(8) - 1 : slot);
+      code.with(Op.CALL_INDIRECT, callee.typeIndex());
+      code.raw((isMarked && dice.nextBoolean() ? new Code().padded(0) : Code.of(0)).toBytes());
     }
     push(callee.type().result());
   }
@@ -230,7 +267,7 @@ final class StackFunction {
   private void useMemory() {
     switch (dice.nextInt(3)) {
       case 0 -> code.op(Op.MEMORY_SIZE, 0);
-      case 1 -> code.i32(dice.nextInt(2)).op(Op.MEMORY_GROW, 0);
+      case 1 -> code.i32(dares(2) ? 1 : 0).op(Op.MEMORY_GROW, 0);
       default -> code.i32(dice.nextInt(3000)).with(Op.CALL, MALLOC);
     }
     stack.push(I32);
@@ -268,13 +305,13 @@ final class StackFunction {
 
   private void address() {
     take(I32);
-    if (!dice.oneIn(300)) {
+    if (!dares(300)) {
       code.i32(dice.oneIn(9) ? 0x7fff : 255).op(Op.I32_AND);
     }
   }
 
   private long offset() {
-    return dice.oneIn(200) ? dice.oneOf(FAR_OFFSETS) : dice.nextInt(200);
+    return dares(200) ? dice.oneOf(FAR_OFFSETS) : dice.nextInt(200);
   }
 
   private void condition() {

@@ -13,7 +13,7 @@ import lab.wasm.Scope.Callee;
 
 /**
  * A program that is made an instruction at a time ({@link StackFunction}). It returns a digest of
- * every value that it computed, and the memory that it wrote to.
+ * every value that it computed, and the memory that it wrote to. Half are of version 2 (P13).
  */
 public final class StackProgram {
   public static final long AMPLE_FUEL = 3_000_000;
@@ -22,6 +22,7 @@ public final class StackProgram {
   static final int LAPS_GLOBAL = 2;
 
   private static final int FUNCTIONS = 5;
+  private static final int LONG_ODDS = 25;
   private static final int OUTPUT_BYTES = 512;
 
   private StackProgram() {}
@@ -30,11 +31,13 @@ public final class StackProgram {
     Assembly assembly = new Assembly(List.of(HostFunction.MALLOC), 1, Layout.HEAP);
     assembly.add(Section.GLOBAL, Code.of(I64, 1).i64(0).op(Op.END));
     assembly.add(Section.GLOBAL, Code.of(I32, 1).i32(0).op(Op.END));
+    boolean isMarked = dice.nextBoolean();
+    boolean isLong = isMarked && dice.oneIn(LONG_ODDS);
     List<Callee> callees = new ArrayList<>();
     for (int left = FUNCTIONS; left > 0; left--) {
-      Type type = left == 1 ? new Type(List.of(), I64) : type(dice);
+      Type type = left == 1 ? new Type(List.of(), I64) : type(dice, isMarked && dice.oneIn(8) ? 32 : 6);
       int index = assembly.type(type);
-      Body body = new StackFunction(dice, type, callees).draw();
+      Body body = new StackFunction(dice, type, callees, isMarked, isLong).draw(isLong && left == 1);
       callees.add(new Callee(assembly.function(index, body), index, type));
     }
     // The last slot is empty. So is the outermost function's, or a wrong slot could recurse.
@@ -45,12 +48,12 @@ public final class StackProgram {
     code.access(Op.I64_STORE, 0).span(0, OUTPUT_BYTES);
     int entry = assembly.function(assembly.type(Type.ENTRY), Body.of(0, code));
     Assembly.ENTRIES.forEach(name -> assembly.export(name, entry));
-    return assembly;
+    return isMarked ? assembly.marked() : assembly;
   }
 
-  private static Type type(Dice dice) {
+  private static Type type(Dice dice, int mostParameters) {
     return new Type(
-        Stream.generate(() -> dice.oneOf(I32, I64)).limit(dice.nextInt(7)).toList(),
+        Stream.generate(() -> dice.oneOf(I32, I64)).limit(dice.nextInt(mostParameters + 1)).toList(),
         dice.oneIn(4) ? VOID : dice.oneOf(I32, I64));
   }
 }

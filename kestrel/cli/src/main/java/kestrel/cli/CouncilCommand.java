@@ -1,5 +1,8 @@
 package kestrel.cli;
 
+import org.jspecify.annotations.Nullable;
+import kestrel.sandbox.Version;
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,7 +71,47 @@ public final class CouncilCommand {
     if (at >>> Integer.SIZE != 0) {
       throw new OperatorError("--at must be a block's number");
     }
-    sender.send(new Call.Upgrade(checked(code, sender), at));
+    byte[] program = checked(code, sender);
+    if (Version.of(program) == Version.FIRST) {
+      sender.send(new Call.Upgrade(program, at));
+      return;
+    }
+    if (sender.nodeUnlessOffline() instanceof RunningNode node) {
+      uploadMissing(program, node, sender);
+    }
+    sender.send(new Call.ScheduleUploaded(program.length, at));
+  }
+
+  @Command(name = "upload", description = "Uploads a program of version 2, as schedule would.")
+  void upload(
+      @Parameters(paramLabel = "WASM") Path code,
+      @Option(names = "--chunk", paramLabel = "N", description = "Only this one, counting from 0.")
+          @Nullable Integer index,
+      @Mixin SendOptions sender)
+      throws IOException, InterruptedException {
+    byte[] program = checked(code, sender);
+    List<Call.Upload> chunks = Call.Upload.allOf(program);
+    if (index == null && sender.nodeUnlessOffline() instanceof RunningNode node) {
+      uploadMissing(program, node, sender);
+    } else if (index != null && index >= 0 && index < chunks.size()) {
+      sender.send(chunks.get(index));
+    } else {
+      throw new OperatorError("give --chunk, from 0 to " + (chunks.size() - 1));
+    }
+  }
+
+  /** So a command that was cut short can be run again. */
+  private static void uploadMissing(byte[] program, RunningNode node, SendOptions sender)
+      throws InterruptedException {
+    List<Call.Upload> chunks = Call.Upload.allOf(program);
+    for (Call.Upload each : chunks) {
+      Optional<byte[]> stored =
+          RemoteBlock.lastFinalized(node).read(StorageItem.chunk(each.index()), ScaleReader::bytes);
+      if (!Arrays.equals(stored.orElse(null), each.chunk())) {
+        System.out.printf("Uploading chunk %d of 0 to %d.%n", each.index(), chunks.size() - 1);
+        sender.send(each);
+      }
+    }
   }
 
   private static byte[] checked(Path file, SendOptions sender)

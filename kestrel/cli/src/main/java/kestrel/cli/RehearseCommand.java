@@ -1,5 +1,9 @@
 package kestrel.cli;
 
+import kestrel.execution.ExecutionOptions;
+import kestrel.execution.BlockExecutor;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +57,10 @@ public final class RehearseCommand implements Callable<Integer> {
   @Option(names = "--blocks", paramLabel = "N", description = "How many (${DEFAULT-VALUE}).")
   private int blocks = 20;
 
+  /** By the stored program, so that the new one is compiled once. */
+  private final Map<Hash, BlockExecutor> executors = new HashMap<>();
+
+  private final FuelTiming timing = new FuelTiming();
   private long payments;
   private long spoiled;
 
@@ -81,6 +89,7 @@ public final class RehearseCommand implements Callable<Integer> {
       throw new OperatorError(
           e.getMessage() + ". It must speak spec/interfaces/conformance.md.", e);
     }
+    timing.report().ifPresent(System.out::println);
     long epoch = last.epochBlocks();
     if (epoch > 0 && last.number() / epoch * epoch < first) {
       System.out.printf(
@@ -125,11 +134,14 @@ public final class RehearseCommand implements Callable<Integer> {
     List<Key> council = block.parent().council().map(Call.SetCouncil::members).orElse(List.of());
     payments += countOutside(council, rehearsal.required("payers"));
     spoiled += countOutside(council, rehearsal.required("spoiled"));
-    Substitutes substitutes =
-        Substitutes.everywhere(Hash.fromHex(rehearsal.required("replaces").asString()), code);
-    for (JsonNode witness : rehearsal.required("witnesses")) {
-      faults.addAll(
-          new Replay(Witness.decode(Json.bytes(witness)), substitutes).differencesFrom(other::ask));
+    BlockExecutor executor =
+        executors.computeIfAbsent(
+            Hash.fromHex(rehearsal.required("replaces").asString()),
+            stored -> new BlockExecutor(new ExecutionOptions(1, true), Substitutes.everywhere(stored, code)));
+    for (JsonNode encoded : rehearsal.required("witnesses")) {
+      Witness witness = Witness.decode(Json.bytes(encoded));
+      faults.addAll(new Replay(witness, executor).differencesFrom(other::ask));
+      timing.add(witness, executor);
     }
     String prefix = "Block " + block.number() + ": ";
     faults.forEach(fault -> System.out.println(prefix + fault));

@@ -1,10 +1,8 @@
 package kestrel.sandbox;
 
-import java.lang.classfile.instruction.IncrementInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.Instruction;
+import java.util.BitSet;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.util.List;
@@ -31,24 +29,34 @@ final class JitBudget {
   private JitBudget() {}
 
   static boolean fits(List<CodeElement> method) {
-    long locals =
-        method.stream()
-            .filter(StoreInstruction.class::isInstance)
-            .map(store -> ((StoreInstruction) store).slot())
-            .distinct()
-            .count();
-    return method.stream().mapToInt(element -> cost(element, (int) locals)).sum() <= METHOD;
+    BitSet locals = new BitSet();
+    long cost = 0;
+    long waysOut = 0;
+    for (CodeElement element : method) {
+      cost += cost(element);
+      if (cost > METHOD) {
+        return false;
+      }
+      if (element instanceof Instruction instruction) {
+        switch (instruction.opcode().kind()) {
+          case STORE -> locals.set(((StoreInstruction) instruction).slot());
+          case BRANCH, TABLE_SWITCH -> waysOut += cost(instruction);
+          default -> {}
+        }
+      }
+    }
+    return cost + MOVE * waysOut * locals.cardinality() <= METHOD;
   }
 
-  static int cost(CodeElement element, int locals) {
-    return switch (element) {
-      case InvokeInstruction _ -> CALL;
-      case TableSwitchInstruction table -> table.cases().size() * (1 + MOVE * locals);
-      case BranchInstruction _ -> 1 + MOVE * locals;
-      case LoadInstruction load -> load.opcode().isWide() ? 2 : 1;
-      case StoreInstruction store -> store.opcode().isWide() ? 2 : 1;
-      case IncrementInstruction _ -> 2;
-      default -> 1;
+  /** In a method with no locals to move. */
+  static int cost(CodeElement element) {
+    if (!(element instanceof Instruction instruction)) {
+      return 1;
+    }
+    return switch (instruction.opcode().kind()) {
+      case INVOKE -> CALL;
+      case TABLE_SWITCH -> ((TableSwitchInstruction) instruction).cases().size();
+      default -> instruction.opcode().isWide() ? 2 : 1;
     };
   }
 }

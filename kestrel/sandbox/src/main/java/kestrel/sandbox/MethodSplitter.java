@@ -1,5 +1,6 @@
 package kestrel.sandbox;
 
+import java.lang.classfile.Instruction;
 import kestrel.sandbox.Search.Way;
 import java.util.function.UnaryOperator;
 import java.util.function.Consumer;
@@ -32,7 +33,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Spreads one method's code over several small ones, its pieces, since the JIT would give up on the
@@ -58,7 +58,9 @@ final class MethodSplitter {
   /** Where among the locals the result is left, once they are needed no more. */
   private static final int RESULT = 0;
 
-  private final List<List<CodeElement>> pieces = new ArrayList<>();
+  private record Piece(List<CodeElement> elements, List<Label> labels) {}
+
+  private final List<Piece> pieces = new ArrayList<>();
 
   /** They ascend through the code. The number after the last means that the method has returned. */
   private final Map<Label, Integer> entries = new HashMap<>();
@@ -74,25 +76,47 @@ final class MethodSplitter {
   MethodSplitter(List<CodeElement> whole, FunctionType type) {
     this.type = type;
     wholeOwedSlot = FunctionCompiler.owedSlot(type);
+    Set<Label> entered = new HashSet<>();
+    // Those that the last piece has jumped to, and has not bound since.
+    Set<Label> awaited = new HashSet<>();
     int cost = JitBudget.PIECE;
     for (CodeElement element : whole) {
-      if (element instanceof LabelTarget && cost >= JitBudget.PIECE) {
-        pieces.add(new ArrayList<>());
-        cost = 0;
+      if (element instanceof Instruction instruction) {
+        note(instruction, awaited);
+      } else if (element instanceof LabelTarget bound) {
+        if (cost >= JitBudget.PIECE) {
+          pieces.add(new Piece(new ArrayList<>(), new ArrayList<>()));
+          cost = 0;
+          entered.add(bound.label());
+          entered.addAll(awaited);
+          awaited.clear();
+        }
+        pieces.getLast().labels.add(bound.label());
+        awaited.remove(bound.label());
       }
       if (!pieces.isEmpty()) {
-        pieces.getLast().add(element);
+        pieces.getLast().elements.add(element);
       }
-      cost += JitBudget.cost(element, 0);
-      if (element instanceof StoreInstruction store) {
-        localSlots = Math.max(localSlots, store.slot() + 1);
-      }
+      cost += JitBudget.cost(element);
     }
-    Set<Label> entered = new HashSet<>();
-    pieces.forEach(piece -> findEntries(piece, entered));
-    labels(whole).stream()
+    entered.addAll(awaited);
+    pieces.stream()
+        .flatMap(piece -> piece.labels.stream())
         .filter(entered::contains)
         .forEachOrdered(label -> entries.put(label, entries.size()));
+  }
+
+  private void note(Instruction instruction, Set<Label> targets) {
+    switch (instruction.opcode().kind()) {
+      case STORE -> localSlots = Math.max(localSlots, ((StoreInstruction) instruction).slot() + 1);
+      case BRANCH -> targets.add(((BranchInstruction) instruction).target());
+      case TABLE_SWITCH -> {
+        TableSwitchInstruction table = (TableSwitchInstruction) instruction;
+        targets.add(table.defaultTarget());
+        table.cases().forEach(each -> targets.add(each.target()));
+      }
+      default -> {}
+    }
   }
 
   /**
@@ -103,7 +127,7 @@ final class MethodSplitter {
   Consumer<CodeBuilder> split(UnaryOperator<Consumer<CodeBuilder>> define) {
     List<Way> ways = new ArrayList<>();
     for (int i = 0; i < pieces.size(); i++) {
-      List<CodeElement> piece = pieces.get(i);
+      Piece piece = pieces.get(i);
       int nextEntry = firstEntry(i + 1);
       Consumer<CodeBuilder> body = code -> new PieceWriter(code).write(piece, nextEntry);
       ways.add(new Way(firstEntry(i), define.apply(body)));
@@ -154,35 +178,7 @@ final class MethodSplitter {
   private int firstEntry(int piece) {
     return piece == pieces.size()
         ? entries.size()
-        : requireNonNull(entries.get(labels(pieces.get(piece)).getFirst()));
-  }
-
-  private static void findEntries(List<CodeElement> piece, Set<Label> entered) {
-    Set<Label> ahead = new HashSet<>(labels(piece));
-    entered.add(labels(piece).getFirst());
-    for (CodeElement element : piece) {
-      if (element instanceof LabelTarget bound) {
-        ahead.remove(bound.label());
-      }
-      targets(element).filter(label -> !ahead.contains(label)).forEach(entered::add);
-    }
-  }
-
-  private static Stream<Label> targets(CodeElement element) {
-    return switch (element) {
-      case BranchInstruction branch -> Stream.of(branch.target());
-      case TableSwitchInstruction table ->
-          Stream.concat(
-              Stream.of(table.defaultTarget()), table.cases().stream().map(SwitchCase::target));
-      default -> Stream.empty();
-    };
-  }
-
-  private static List<Label> labels(List<CodeElement> code) {
-    return code.stream()
-        .filter(LabelTarget.class::isInstance)
-        .map(bound -> ((LabelTarget) bound).label())
-        .toList();
+        : requireNonNull(entries.get(pieces.get(piece).labels.getFirst()));
   }
 
   private final class PieceWriter {
@@ -199,9 +195,9 @@ final class MethodSplitter {
     }
 
     /** Every loop goes through the switch at the top, so none can be entered in its middle. */
-    void write(List<CodeElement> piece, int nextEntry) {
+    void write(Piece piece, int nextEntry) {
       List<SwitchCase> cases = new ArrayList<>();
-      for (Label label : labels(piece)) {
+      for (Label label : piece.labels) {
         Label own = code.newLabel();
         ahead.put(label, own);
         if (entries.get(label) instanceof Integer entry) {
@@ -211,8 +207,8 @@ final class MethodSplitter {
       Label top = code.iconst_0().istore(OWED_SLOT).newBoundLabel();
       Label elsewhere = code.newLabel();
       code.iload(ENTRY_SLOT).tableswitch(elsewhere, cases);
-      piece.forEach(this::copy);
-      if (fallsThrough(piece.getLast())) {
+      piece.elements.forEach(this::copy);
+      if (fallsThrough(piece.elements.getLast())) {
         code.loadConstant(nextEntry).istore(ENTRY_SLOT).goto_(elsewhere);
       }
       exits.forEach((entry, label) ->
@@ -221,34 +217,56 @@ final class MethodSplitter {
       code.invokestatic(ACCESS, "pay", FunctionCompiler.ACCOUNT).iload(ENTRY_SLOT).ireturn();
     }
 
+    /** It goes by the opcode, since a switch on the interfaces is slow for millions of them. */
     private void copy(CodeElement element) {
-      switch (element) {
-        case LabelTarget bound -> code.labelBinding(ahead.remove(bound.label()));
-        case LoadInstruction load when load.typeKind() == TypeKind.REFERENCE ->
-            code.aload(INSTANCE_SLOT);
-        case LoadInstruction load when load.slot() == wholeOwedSlot -> code.iload(OWED_SLOT);
-        case StoreInstruction store when store.slot() == wholeOwedSlot -> code.istore(OWED_SLOT);
-        case IncrementInstruction owe -> code.iinc(OWED_SLOT, owe.constant());
-        case LoadInstruction load -> {
-          code.aload(LOCALS_SLOT).loadConstant(load.slot()).laload();
-          code.conversion(TypeKind.LONG, load.typeKind());
-        }
-        case StoreInstruction store -> store(store.typeKind(), store.slot());
-        case BranchInstruction branch -> code.branch(branch.opcode(), wayTo(branch.target()));
-        case TableSwitchInstruction table ->
-            code.tableswitch(
-                wayTo(table.defaultTarget()),
-                table.cases().stream()
-                    .map(each -> SwitchCase.of(each.caseValue(), wayTo(each.target())))
-                    .toList());
-        case ReturnInstruction end -> {
-          if (end.typeKind() != TypeKind.VOID) {
-            store(end.typeKind(), RESULT);
-          }
-          code.loadConstant(entries.size()).ireturn();
-        }
-        default -> code.with(element);
+      if (!(element instanceof Instruction instruction)) {
+        code.labelBinding(ahead.remove(((LabelTarget) element).label()));
+        return;
       }
+      switch (instruction.opcode().kind()) {
+        case LOAD -> copyLoad((LoadInstruction) instruction);
+        case STORE -> copyStore((StoreInstruction) instruction);
+        case INCREMENT -> code.iinc(OWED_SLOT, ((IncrementInstruction) instruction).constant());
+        case BRANCH ->
+            code.branch(instruction.opcode(), wayTo(((BranchInstruction) instruction).target()));
+        case TABLE_SWITCH -> copyTable((TableSwitchInstruction) instruction);
+        case RETURN -> copyReturn(((ReturnInstruction) instruction).typeKind());
+        default -> code.with(instruction);
+      }
+    }
+
+    private void copyLoad(LoadInstruction load) {
+      if (load.typeKind() == TypeKind.REFERENCE) {
+        code.aload(INSTANCE_SLOT);
+      } else if (load.slot() == wholeOwedSlot) {
+        code.iload(OWED_SLOT);
+      } else {
+        code.aload(LOCALS_SLOT).loadConstant(load.slot()).laload();
+        code.conversion(TypeKind.LONG, load.typeKind());
+      }
+    }
+
+    private void copyStore(StoreInstruction store) {
+      if (store.slot() == wholeOwedSlot) {
+        code.istore(OWED_SLOT);
+      } else {
+        store(store.typeKind(), store.slot());
+      }
+    }
+
+    private void copyTable(TableSwitchInstruction table) {
+      code.tableswitch(
+          wayTo(table.defaultTarget()),
+          table.cases().stream()
+              .map(each -> SwitchCase.of(each.caseValue(), wayTo(each.target())))
+              .toList());
+    }
+
+    private void copyReturn(TypeKind result) {
+      if (result != TypeKind.VOID) {
+        store(result, RESULT);
+      }
+      code.loadConstant(entries.size()).ireturn();
     }
 
     private void store(TypeKind kind, int slot) {

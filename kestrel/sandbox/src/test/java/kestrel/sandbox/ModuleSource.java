@@ -30,6 +30,7 @@ public final class ModuleSource {
   private final SortedMap<Integer, List<Code>> sections = new TreeMap<>();
   private final List<FunctionType> types = new ArrayList<>();
   private final Code customSections = code();
+  private Code version = code().raw(1, 0, 0, 0);
 
   public ModuleSource() {
     section(IMPORTS).add(code().name("env").name("memory").raw(2, 0, 1));
@@ -71,6 +72,12 @@ public final class ModuleSource {
     return this;
   }
 
+  /** Makes it a program of version 2 (P13). */
+  public ModuleSource marked() {
+    version = code().raw('T', 'S', 'R', '2');
+    return this;
+  }
+
   public ModuleSource data(int address, byte[] bytes) {
     return add(DATA, code().raw(0).i32(address).end().sized(bytes));
   }
@@ -84,7 +91,7 @@ public final class ModuleSource {
     List<Code> exported = section(EXPORTS);
     exported.clear();
     exports.forEach((name, what) -> exported.add(code().name(name).then(what)));
-    Code module = code().raw(0, 'a', 's', 'm', 1, 0, 0, 0);
+    Code module = code().raw(0, 'a', 's', 'm').then(version);
     sections.forEach((id, items) -> module.raw(id).sized(code().vector(items).toBytes()));
     return module.then(customSections).toBytes();
   }

@@ -32,11 +32,11 @@ class ValidatorTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(to = "NESTING")
   void everyLimitMayBeReachedButNotPassed(Limit limit) {
     IntFunction<byte[]> module = size -> moduleOfSize(limit, size);
-    assertThatNoException().isThrownBy(() -> Program.compile(module.apply(limit.most)));
-    assertThat(flawOf(module.apply(limit.most + 1))).isEqualTo(Flaw.LIMIT);
+    assertThatNoException().isThrownBy(() -> Program.compile(module.apply(limit.most(Version.FIRST))));
+    assertThat(flawOf(module.apply(limit.most(Version.FIRST) + 1))).isEqualTo(Flaw.LIMIT);
   }
 
   @Test
@@ -170,6 +170,7 @@ class ValidatorTest {
       case NESTING ->
           source.function(
               "()V", code().times(size, code().op(Op.LOOP, VOID)).times(size, code().end()));
+      default -> throw new IllegalArgumentException("only the vectors of P13 try " + limit);
     }
     return source.toBytes();
   }

@@ -1,5 +1,7 @@
 package kestrel.wallet;
 
+import java.util.Arrays;
+import java.util.ArrayList;
 import java.math.BigInteger;
 import java.util.List;
 import kestrel.crypto.Hash;
@@ -253,6 +255,42 @@ public interface Call extends Encodable {
     @Override
     public void write(ScaleWriter out) {
       out.u8(7).u8(2);
+    }
+  }
+
+  /** One chunk of a program that is too large, or too new, for {@link Upgrade}. */
+  record Upload(int index, byte[] chunk) implements Call {
+    private static final int CHUNK_BYTES = 262_144;
+
+    public static List<Upload> allOf(byte[] code) {
+      List<Upload> uploads = new ArrayList<>();
+      for (int start = 0; start < code.length; start += CHUNK_BYTES) {
+        int end = Math.min(start + CHUNK_BYTES, code.length);
+        uploads.add(new Upload(uploads.size(), Arrays.copyOfRange(code, start, end)));
+      }
+      return uploads;
+    }
+
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(4).u8(index).bytes(chunk);
+    }
+
+    @Override
+    public long weight() {
+      return 4_000_000 + 60L * chunk.length;
+    }
+  }
+
+  record ScheduleUploaded(int length, long at) implements Call {
+    @Override
+    public void write(ScaleWriter out) {
+      out.u8(7).u8(5).u32(length).u32(at);
+    }
+
+    @Override
+    public long weight() {
+      return 16_000_000 + 120L * length;
     }
   }
 

@@ -40,6 +40,7 @@ public enum StorageItem {
   APPROVALS("82ee77b80d303881dd76a679995fd15d3c9c1284130706f5aea0c8b3d4c54d89"),
   UPGRADE_AT("82ee77b80d303881dd76a679995fd15d8fd67ef5ae5bdb5ba4cc9d6b38da65dc"),
   HIGHEST_VERSION("82ee77b80d303881dd76a679995fd15df5be5b558964e25df14f2ff7f7d66857"),
+  CHUNKS("82ee77b80d303881dd76a679995fd15d737485130cb0c317722077c82dfd0ea9"),
   CODE(HexFormat.of().formatHex(":code".getBytes(US_ASCII))),
   NEXT_CODE(HexFormat.of().formatHex(":code:next".getBytes(US_ASCII)));
 
@@ -66,6 +67,10 @@ public enum StorageItem {
 
   public static byte[] sponsoredNonce(Key signer) {
     return SPONSORED_NONCES.hashed(signer);
+  }
+
+  public static byte[] chunk(int index) {
+    return CHUNKS.start().u8(index).toBytes();
   }
 
   public static byte[] blockHash(long number) {

@@ -1,5 +1,7 @@
 package lab.run.actions;
 
+import lab.wasm.LargePrograms;
+import lab.Dice;
 import kestrel.crypto.Hash;
 import kestrel.wallet.Call;
 import lab.ledger.Accounts;
@@ -18,12 +20,14 @@ final class Upgrade implements Action {
   private final Program program;
   private final int block;
   private final int ahead;
+  private final int bytes;
 
   Upgrade(Step step) {
     Section in = step.options();
     program = in.choice("program", "v2", "v1").equals("v2") ? Program.NEXT : Program.CURRENT;
     block = in.count("block", 0);
     ahead = in.count("ahead", 5);
+    bytes = in.count("bytes", 0);
   }
 
   @Override
@@ -31,11 +35,20 @@ final class Upgrade implements Action {
     Site site = turn.host().site();
     if (turn.members().getFirst().host() == site.host()) {
       Accounts council = Accounts.council(site.plan().seed());
-      byte[] code = program.code();
+      byte[] code =
+          bytes == 0
+              ? program.code()
+              : LargePrograms.enlarged(program.code(), bytes, new Dice(site.plan().seed(), "program", 0));
+      Signatory proposer = new Signatory(turn, council.signer(0), turn.nodes());
+      if (bytes > 0) {
+        for (Call.Upload chunk : Call.Upload.allOf(code)) {
+          awaitOnChain(proposer.send(chunk, true), site.unitMillis());
+        }
+      }
       Signatory approver = new Signatory(turn, council.signer(1), turn.nodes());
       awaitOnChain(approver.send(new Call.Approve(Hash.of(code)), true), site.unitMillis());
       long at = block > 0 ? block : turn.host().progress().head() + ahead;
-      new Signatory(turn, council.signer(0), turn.nodes()).send(new Call.Upgrade(code, at), true);
+      proposer.send(bytes == 0 ? new Call.Upgrade(code, at) : new Call.ScheduleUploaded(code.length, at), true);
     }
   }
 

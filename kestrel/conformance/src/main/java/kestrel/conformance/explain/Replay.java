@@ -42,8 +42,13 @@ public final class Replay {
   private final ExecutionTrace report;
 
   public Replay(Witness witness, Substitutes substitutes) {
-    this.executor = new BlockExecutor(new ExecutionOptions(1, true), substitutes);
-    this.substitutes = substitutes;
+    this(witness, new BlockExecutor(new ExecutionOptions(1, true), substitutes));
+  }
+
+  /** With that executor's substitutes, and the programs that it has compiled. */
+  public Replay(Witness witness, BlockExecutor executor) {
+    this.executor = executor;
+    this.substitutes = executor.substitutes();
     this.witness = witness;
     this.transactions = witness.block().body().transactions();
     this.report = executor.execute(witness, Detail.HOST_CALLS);

@@ -39,7 +39,7 @@ class VectorsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"calls", "hosts", "witnesses", "stake"})
+  @ValueSource(strings = {"calls", "hosts", "large", "witnesses", "stake"})
   void passOnTheInterpreter(String name) throws IOException {
     Path file = Path.of(System.getProperty("repository.root"), "spec/vectors", name + ".jsonl");
     assertThat(failures(file, new ExecutionOptions(1, true, WasmEngine.INTERPRETER))).isEmpty();

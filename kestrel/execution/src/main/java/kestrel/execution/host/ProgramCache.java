@@ -24,6 +24,9 @@ public final class ProgramCache {
   public static final byte[] CODE = ":code".getBytes(US_ASCII);
   static final byte[] NEXT_CODE = ":code:next".getBytes(US_ASCII);
 
+  /** A larger one would hold up its first call for seconds, and is left to {@link #compileAhead}. */
+  private static final int PREPARED_BYTES = 262_144;
+
   private final int capacity;
   private final Substitutes substitutes;
   private final WasmEngine engine;
@@ -35,9 +38,14 @@ public final class ProgramCache {
   private final class Slot {
     private @Nullable Program program;
 
+    /** Guarded by the cache. */
+    private boolean isCompiledAhead;
+
     synchronized Program fill(Supplier<byte[]> code) {
       if (program == null) {
-        program = capacity > 0 && engine == WasmEngine.COMPILER ? Program.compile(code.get()) : Program.onDemand(code.get(), engine);
+        byte[] bytes = code.get();
+        Program parsed = Program.onDemand(bytes, engine);
+        program = capacity > 0 && bytes.length <= PREPARED_BYTES ? parsed.prepared() : parsed;
       }
       return program;
     }
@@ -77,17 +85,22 @@ public final class ProgramCache {
   public void compileAhead(State state, Executor workers) {
     for (byte[] key : List.of(CODE, NEXT_CODE)) {
       Hash hash = state.valueHash(key);
-      if (hash != null && lacks(hash)) {
-        Slot slot = slot(hash);
+      if (hash != null && claim(hash) instanceof Slot slot) {
         byte[] code = requireNonNull(state.get(key));
         // A failure is left for the block that needs the program, which tries again and reports it.
-        CompletableFuture.runAsync(() -> slot.fill(() -> code), workers);
+        CompletableFuture.runAsync(() -> slot.fill(() -> code).prepared(), workers);
       }
     }
   }
 
-  private synchronized boolean lacks(Hash hash) {
-    return capacity > 0 && slots.get(hash) == null;
+  /** The program's slot, for the first to ask. */
+  private synchronized @Nullable Slot claim(Hash hash) {
+    Slot slot = slot(hash);
+    if (capacity == 0 || slot.isCompiledAhead) {
+      return null;
+    }
+    slot.isCompiledAhead = true;
+    return slot;
   }
 
   private synchronized Slot slot(Hash hash) {
