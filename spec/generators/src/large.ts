@@ -165,6 +165,15 @@ function* weights() {
     );
   yield check(true, "a weight of 2^22", of(4096));
   yield check(false, "one branch more", of(4097));
+  for (const locals of [991, 992]) {
+    const last: Func = {
+      type: "-> i32",
+      code: `unreachable ${"return ".repeat(4096)}`,
+      locals: [[locals, "i32"]],
+    };
+    const code = program(marked({ functions: [{ code: NO_OUTPUT }, last] }));
+    yield check(locals === 991, `the last end's result counts, with ${locals} locals`, code);
+  }
   yield check(true, "weights that sum to 2^25", of(...times(7, 4096), 4000, 96));
   yield check(false, "one branch more in all", of(...times(7, 4096), 4000, 97));
 }
@@ -276,15 +285,18 @@ function* bulkMemory() {
  */
 function deep(total: number, operands: number, locals: number): Case {
   const frame = (func: Func, count: number) => 32 + count + Math.floor(body(func).length / 8);
-  const [pile, sum] = ["local.get 0 ".repeat(operands), "i32.add ".repeat(operands)];
+  const [pile, sum] = [
+    "local.get 0 i64.extend_i32_u ".repeat(operands),
+    "i64.add ".repeat(operands),
+  ];
   const down = "local.get 0 i32.const 1 i32.sub call f1";
   const sinker: Func = {
-    type: "i32 -> i32",
-    code: `${pile} local.get 0 if i32 ${down} else i32.const 0 end ${sum}`,
+    type: "i32 -> i64",
+    code: `${pile} local.get 0 if i64 ${down} else i64.const 0 end ${sum}`,
     locals: [[locals, "i64"]],
   };
   const count = Math.floor((STACK - 100) / frame(sinker, 1 + locals));
-  const code = `i32.const 0 i32.const ${count - 1} call f1 i32.store 0 0 i64.const ${span(0, 4)}`;
+  const code = `i32.const 0 i32.const ${count - 1} call f1 i64.store 0 0 i64.const ${span(0, 8)}`;
   const spare =
     total - count * frame(sinker, 1 + locals) - frame({ code, locals: [[1, "i32"]] }, 2);
   const each = 11 + locals + price(`${pile} local.get 0 if ${sum}`);
@@ -293,7 +305,7 @@ function deep(total: number, operands: number, locals: number): Case {
     locals: [[spare, "i32"]],
     functions: [sinker],
     extra: count * each + (count - 1) * price(down) + 1,
-    output: uint((operands * count * (count - 1)) / 2, 4),
+    output: uint((operands * count * (count - 1)) / 2, 8),
   });
 }
 

@@ -150,7 +150,7 @@ record ProgramChecks(Stage stage) {
     return code -> calling(code, new byte[0], List.of(), fuel);
   }
 
-  private static ObjectNode calling(byte[] code, byte[] input, List<KeyValue> state, long fuel) {
+  static ObjectNode calling(byte[] code, byte[] input, List<KeyValue> state, long fuel) {
     return Json.request("call")
         .put("code", Hex.encode(code))
         .put("entry", RandomProgram.ENTRY)

@@ -106,7 +106,7 @@ public final class CouncilCommand {
     List<Call.Upload> chunks = Call.Upload.allOf(program);
     for (Call.Upload each : chunks) {
       Optional<byte[]> stored =
-          RemoteBlock.lastFinalized(node).read(StorageItem.chunk(each.index()), ScaleReader::bytes);
+          RemoteBlock.lastFinalized(node).read(StorageItem.chunk(each.index())).map(value -> ScaleReader.decode(value, ScaleReader::bytes));
       if (!Arrays.equals(stored.orElse(null), each.chunk())) {
         System.out.printf("Uploading chunk %d of 0 to %d.%n", each.index(), chunks.size() - 1);
         sender.send(each);
