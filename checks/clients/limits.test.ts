@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import type { Call } from "@polkadot/types/interfaces";
-import { stringToHex } from "@polkadot/util";
+import { hexToU8a, stringToHex, stringToU8a, u8aToHex } from "@polkadot/util";
 import { CODE, makeGenesis } from "./genesis.js";
-import { CLIENTS, type Hex, program } from "./repository.js";
+import { CLIENTS, CURRENT_VERSION, type Hex, program } from "./repository.js";
 import { join, repeat, sizeOf, u32, u64, u8 } from "./scale.js";
 import { register } from "./stake.js";
 import { Outcome, type Receipt, Target } from "./target.js";
@@ -20,6 +20,7 @@ for (const client of CLIENTS) {
   describe(`the program on ${client}`, () => {
     let target: Target;
     let genesisHash: Hex;
+    let head: Hex;
     before(() => void (target = new Target(client)));
     after(() => target.close());
 
@@ -35,7 +36,7 @@ for (const client of CLIENTS) {
       await target.ask("init", { genesis: genesis.file, seeds: [validator.seed] });
       genesisHash = genesis.hash;
       const wallet = new Wallet(genesisHash);
-      let head: Hex = genesis.hash;
+      head = genesis.hash;
       let slot = 0;
       return async (calls) => {
         const built = await target.build(
@@ -125,6 +126,23 @@ for (const client of CLIENTS) {
       assert.deepEqual(new Set(outcomesOf(receipts)), new Set([Succeeded]));
     });
 
+    test("a program of 4 MiB is uploaded within its limits, and enacted", async () => {
+      const block = await newChain([CODE, program(CURRENT_VERSION)]);
+      const code = hexToU8a(paddedProgram(2 ** 22, program(CURRENT_VERSION + 1)));
+      code.set(stringToU8a("TSR2"), 4);
+      const uploads = range(16).map((index) =>
+        tx.upgrade.upload(index, u8aToHex(code.subarray(index << 18, (index + 1) << 18))),
+      );
+      const receipts = [];
+      for (let left = 4; left > 0; left--) receipts.push(...(await block(uploads.splice(0, 4))));
+      receipts.push(...(await block([tx.upgrade.scheduleUploaded(code.length, 6)])));
+      await block([]);
+
+      assert.deepEqual(new Set(outcomesOf(receipts)), new Set([Succeeded]));
+      const { values } = await target.ask("read", { at: head, keys: [CODE] });
+      assert.ok(values[0] === u8aToHex(code), "the program was not enacted");
+    });
+
     test("a stuck key is released beside the largest sets within half of its limit", async () => {
       const ids = range(1129).map((index) => join(repeat(7, 28), u32(index)));
       const block = await newChain(
@@ -178,8 +196,8 @@ for (const client of CLIENTS) {
 }
 
 /** A valid program of exactly this size, made up with a nameless custom section. */
-function paddedProgram(size: number): Hex {
-  const length = size - sizeOf(program(2)) - 4;
-  const leb128 = [(length & 0x7f) | 0x80, ((length >> 7) & 0x7f) | 0x80, length >> 14];
-  return join(program(2), u8(0), ...leb128.map(u8), repeat(0, length));
+function paddedProgram(size: number, base = program(2)): Hex {
+  const length = size - sizeOf(base) - 5;
+  const leb128 = [0, 7, 14].map((shift) => ((length >> shift) & 0x7f) | 0x80).concat(length >> 21);
+  return join(base, u8(0), ...leb128.map(u8), repeat(0, length));
 }

@@ -4,10 +4,11 @@ import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { hexToU8a, u8aToHex } from "@polkadot/util";
+import { CODE } from "./genesis.js";
 import { LIBRARIES } from "./libraries.js";
 import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
-import { type Hex, program, ROOT } from "./repository.js";
+import { CURRENT_VERSION, type Hex, program, ROOT } from "./repository.js";
 import { eventually, Shell } from "./shell.js";
 import { programWith } from "./small-program.js";
 import { account, ecdsaPerson, person, soleCouncillor } from "./wallet.js";
@@ -37,15 +38,16 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   const code = buildTemplate();
   const network = await Network.start(
     ["kestrel", "ordo"],
-    [...[alice, carol].map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(alice)],
+    [...[alice, carol].map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(alice), [CODE, program(CURRENT_VERSION)]],
   );
   t.after(() => network.stop());
   await network.finalizedHashes(2);
   const api = await connect(t, network.nodes[0]);
   const head = async () => (await api.rpc.chain.getHeader()).number.toNumber();
   const upgradeTo = async (next: Hex, version: number) => {
+    await sendUntilFinal(alice, api.tx.upgrade.upload(0, next));
     const at = (await head()) + NOTICE;
-    await sendUntilFinal(alice, api.tx.upgrade.schedule(next, at));
+    await sendUntilFinal(alice, api.tx.upgrade.scheduleUploaded(hexToU8a(next).length, at));
     assert.equal((await network.finalizedHashes(at + 1)).length, 1);
     await eventually("the wallet knew", async () => api.runtimeVersion.specVersion.eqn(version));
     for (const node of network.nodes) {
