@@ -94,7 +94,7 @@ function* instructions() {
   }
 }
 
-/** A module of 4 MiB would double the size of all vectors, so `lab diff` tries that limit. */
+/** A module of 4 MiB would double the size of all vectors, so each client's own tests try that limit. */
 function* sizes() {
   const idle = (count: number): Func => ({ type: "->", code: "", locals: [[count, "i64"]] });
   const withOthers = (...functions: Func[]) => ({ functions: [{ code: NO_OUTPUT }, ...functions] });

@@ -1,5 +1,7 @@
 package kestrel.cli;
 
+import kestrel.execution.host.BlockContext;
+import kestrel.trie.State;
 import java.util.Optional;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.Verdict;
@@ -19,11 +21,14 @@ final class FuelTiming {
   private long blockFuel;
 
   void add(Witness witness, BlockExecutor executor) {
+    State state = State.ofProof(witness.parent().stateRoot(), witness.nodes());
+    BlockContext context = new BlockContext(witness.genesis(), witness.parent(), state);
     long least = Long.MAX_VALUE;
     long used = 0;
     for (int run = 0; run < RUNS; run++) {
       long start = System.nanoTime();
-      if (!(executor.execute(witness, Detail.NOTHING).verdict() instanceof Verdict.Valid valid)) {
+      Verdict verdict = executor.trace(context, witness.block(), witness.author(), Detail.NOTHING, null).verdict();
+      if (!(verdict instanceof Verdict.Valid valid)) {
         return;
       }
       least = Math.min(least, System.nanoTime() - start);
