@@ -33,7 +33,7 @@ interface Events {
   /** A client is about to pay (N13.1). */
   needed: [];
   /** A signer has connected, and may hold other keys than before. */
-  keys: [];
+  keys: [isWithinRun?: boolean];
   /** Anything else may have changed. */
   changed: [];
   /** No rule is left to fire. */
@@ -59,6 +59,8 @@ export abstract class Core extends EventEmitter<Events> {
     savedRounds?: SavedRounds,
   ) {
     super();
+    // Its listeners are the node's parts, which are added once.
+    this.setMaxListeners(0);
     this.chain = new Chain(store, config.substitutes);
     this.records = new Records(store);
     this.time = new Time(config);
