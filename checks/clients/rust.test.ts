@@ -38,7 +38,11 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   const code = buildTemplate();
   const network = await Network.start(
     ["kestrel", "ordo"],
-    [...[alice, carol].map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(alice), [CODE, program(CURRENT_VERSION)]],
+    [
+      ...[alice, carol].map(({ id }) => account(id, 10n ** 18n)),
+      soleCouncillor(alice),
+      [CODE, program(CURRENT_VERSION)],
+    ],
   );
   t.after(() => network.stop());
   await network.finalizedHashes(2);

@@ -61,5 +61,7 @@ function canBeEnacted(size: u32, at: u32): bool {
   const rules = new Rules();
   const election = rules.period > 0 && at % rules.epoch() == 0 ? ELECTION_FUEL : 0;
   const fuel = new Params().endFuel;
-  return ENACTING_FUEL + ENACTING_FUEL_PER_BYTE * size + election <= (fuel > 0 ? fuel : USUAL_END_FUEL);
+  return (
+    ENACTING_FUEL + ENACTING_FUEL_PER_BYTE * size + election <= (fuel > 0 ? fuel : USUAL_END_FUEL)
+  );
 }

@@ -45,7 +45,8 @@ const parts = [PREAMBLE];
 const sections = new Binary(Buffer.from(module.emitBinary()).subarray(PREAMBLE.length));
 while (!sections.isDone) {
   const [id, content] = [sections.byte(), sections.part()];
-  if (id !== Section.DataCount) parts.push(Buffer.of(id), Buffer.from(sized(rewritten(id, content))));
+  if (id !== Section.DataCount)
+    parts.push(Buffer.of(id), Buffer.from(sized(rewritten(id, content))));
 }
 writeFileSync(output, Buffer.concat(parts));
 

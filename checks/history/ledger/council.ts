@@ -11,7 +11,9 @@ import { CHUNK_SIZE, MAX_CHUNKS, type Named, readCouncil } from "./transactions.
 /** In `Params` (spec X9). */
 const END_FUEL_AT = 37;
 
-type CouncilCall = Named<"schedule" | "upload" | "scheduleUploaded" | "approve" | "cancel" | "setCouncil">;
+type CouncilCall = Named<
+  "schedule" | "upload" | "scheduleUploaded" | "approve" | "cancel" | "setCouncil"
+>;
 
 export function dispatch(state: State, sender: Hex, call: CouncilCall): Failure | void {
   const { threshold, members } = readCouncil(state.read(Key.Council, 5));

@@ -1,10 +1,9 @@
 package lab.diff;
 
-import kestrel.crypto.Hash;
-import lab.wasm.LargePrograms;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.Transaction;
 import kestrel.wallet.Call;
@@ -14,6 +13,7 @@ import lab.ledger.Program;
 import lab.ledger.Sender;
 import lab.wasm.Assembly;
 import lab.wasm.Boundaries;
+import lab.wasm.LargePrograms;
 import lab.wasm.RandomProgram;
 
 /**

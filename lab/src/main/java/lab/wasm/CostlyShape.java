@@ -43,7 +43,9 @@ public enum CostlyShape {
     int type = assembly.type(TYPE);
     Body body = Body.of(this == MANY_LOCALS ? 1010 : 0, code(idle));
     List<Integer> functions = new ArrayList<>();
-    for (int left = (MODULE_BYTES - 1000) / (body.encode().length + BYTES_BESIDE_BODY); left > 0; left--) {
+    for (int left = (MODULE_BYTES - 1000) / (body.encode().length + BYTES_BESIDE_BODY);
+        left > 0;
+        left--) {
       functions.add(assembly.function(type, body));
     }
     Code calls = new Code();
@@ -69,7 +71,8 @@ public enum CostlyShape {
       case LOADS -> new Code().i32(0).repeat(BODY_BYTES / 3, Op.I32_LOAD, 0, 0).op(Op.DROP);
       case GLOBALS -> new Code().repeat(BODY_BYTES / 4, Op.GLOBAL_GET, 1, Op.GLOBAL_SET, 1);
       case GROWTH -> new Code().repeat(BODY_BYTES / 5, Op.I32_CONST, 0, Op.MEMORY_GROW, 0, Op.DROP);
-      case SELECTS -> filled(new Code().repeat(201, Op.LOCAL_GET, 1).repeat(100, Op.SELECT).op(Op.DROP));
+      case SELECTS ->
+          filled(new Code().repeat(201, Op.LOCAL_GET, 1).repeat(100, Op.SELECT).op(Op.DROP));
       case PILED_OPERANDS ->
           filled(new Code().repeat(1020, Op.LOCAL_GET, 0).repeat(1019, Op.I64_SHL).op(Op.DROP));
       // The weights (P13) allow a module about a million branches. The rest is straight code.
@@ -77,7 +80,8 @@ public enum CostlyShape {
       case IFS -> filled(Code.of(Op.LOCAL_GET, 1, Op.IF, VOID, Op.NOP, Op.END));
       case LOOPS -> filled(Code.of(Op.LOOP, VOID, Op.NOP, Op.END, Op.NOP));
       case TABLES -> {
-        Code table = new Code().repeat(1000, Op.BLOCK, VOID).op(Op.LOCAL_GET, 1).with(Op.BR_TABLE, 4096);
+        Code table =
+            new Code().repeat(1000, Op.BLOCK, VOID).op(Op.LOCAL_GET, 1).with(Op.BR_TABLE, 4096);
         for (int label = 0; label <= 4096; label++) {
           table.number(label % 1000);
         }

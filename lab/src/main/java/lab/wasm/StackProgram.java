@@ -35,9 +35,11 @@ public final class StackProgram {
     boolean isLong = isMarked && dice.oneIn(LONG_ODDS);
     List<Callee> callees = new ArrayList<>();
     for (int left = FUNCTIONS; left > 0; left--) {
-      Type type = left == 1 ? new Type(List.of(), I64) : type(dice, isMarked && dice.oneIn(8) ? 32 : 6);
+      Type type =
+          left == 1 ? new Type(List.of(), I64) : type(dice, isMarked && dice.oneIn(8) ? 32 : 6);
       int index = assembly.type(type);
-      Body body = new StackFunction(dice, type, callees, isMarked, isLong).draw(isLong && left == 1);
+      Body body =
+          new StackFunction(dice, type, callees, isMarked, isLong).draw(isLong && left == 1);
       callees.add(new Callee(assembly.function(index, body), index, type));
     }
     // The last slot is empty. So is the outermost function's, or a wrong slot could recurse.
@@ -53,7 +55,9 @@ public final class StackProgram {
 
   private static Type type(Dice dice, int mostParameters) {
     return new Type(
-        Stream.generate(() -> dice.oneOf(I32, I64)).limit(dice.nextInt(mostParameters + 1)).toList(),
+        Stream.generate(() -> dice.oneOf(I32, I64))
+            .limit(dice.nextInt(mostParameters + 1))
+            .toList(),
         dice.oneIn(4) ? VOID : dice.oneOf(I32, I64));
   }
 }

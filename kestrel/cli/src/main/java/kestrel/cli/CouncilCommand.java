@@ -1,10 +1,8 @@
 package kestrel.cli;
 
-import org.jspecify.annotations.Nullable;
-import kestrel.sandbox.Version;
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import kestrel.crypto.Hash;
@@ -13,8 +11,10 @@ import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.rpc.Ss58;
+import kestrel.sandbox.Version;
 import kestrel.wallet.Call;
 import kestrel.wallet.StorageItem;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -106,7 +106,9 @@ public final class CouncilCommand {
     List<Call.Upload> chunks = Call.Upload.allOf(program);
     for (Call.Upload each : chunks) {
       Optional<byte[]> stored =
-          RemoteBlock.lastFinalized(node).read(StorageItem.chunk(each.index())).map(value -> ScaleReader.decode(value, ScaleReader::bytes));
+          RemoteBlock.lastFinalized(node)
+              .read(StorageItem.chunk(each.index()))
+              .map(value -> ScaleReader.decode(value, ScaleReader::bytes));
       if (!Arrays.equals(stored.orElse(null), each.chunk())) {
         System.out.printf("Uploading chunk %d of 0 to %d.%n", each.index(), chunks.size() - 1);
         sender.send(each);

@@ -1,19 +1,21 @@
 package kestrel.cli;
 
-import kestrel.execution.host.BlockContext;
-import kestrel.trie.State;
 import java.util.Optional;
 import kestrel.execution.BlockExecutor;
 import kestrel.execution.Verdict;
+import kestrel.execution.host.BlockContext;
 import kestrel.execution.host.CallTrace.Detail;
 import kestrel.protocol.block.Witness;
+import kestrel.trie.State;
 
 /**
  * How long a rehearsed program takes for its fuel, on one core of this machine. Fuel bounds time
  * only as well as the program lets it: a loop of cache misses takes a hundred times the usual.
  */
 final class FuelTiming {
-  /** The fastest counts, since the first may meet cold code. The later ones find signatures cached. */
+  /**
+   * The fastest counts, since the first may meet cold code. The later ones find signatures cached.
+   */
   private static final int RUNS = 3;
 
   private long nanos;
@@ -27,7 +29,10 @@ final class FuelTiming {
     long used = 0;
     for (int run = 0; run < RUNS; run++) {
       long start = System.nanoTime();
-      Verdict verdict = executor.trace(context, witness.block(), witness.author(), Detail.NOTHING, null).verdict();
+      Verdict verdict =
+          executor
+              .trace(context, witness.block(), witness.author(), Detail.NOTHING, null)
+              .verdict();
       if (!(verdict instanceof Verdict.Valid valid)) {
         return;
       }

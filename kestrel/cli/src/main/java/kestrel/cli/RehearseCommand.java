@@ -1,14 +1,12 @@
 package kestrel.cli;
 
-import kestrel.execution.ExecutionOptions;
-import kestrel.execution.BlockExecutor;
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import kestrel.conformance.Json;
 import kestrel.conformance.compare.TargetProcess;
@@ -16,6 +14,8 @@ import kestrel.conformance.explain.Replay;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.execution.BlockExecutor;
+import kestrel.execution.ExecutionOptions;
 import kestrel.execution.host.Substitutes;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Witness;
@@ -137,7 +137,9 @@ public final class RehearseCommand implements Callable<Integer> {
     BlockExecutor executor =
         executors.computeIfAbsent(
             Hash.fromHex(rehearsal.required("replaces").asString()),
-            stored -> new BlockExecutor(new ExecutionOptions(1, true), Substitutes.everywhere(stored, code)));
+            stored ->
+                new BlockExecutor(
+                    new ExecutionOptions(1, true), Substitutes.everywhere(stored, code)));
     for (JsonNode encoded : rehearsal.required("witnesses")) {
       Witness witness = Witness.decode(Json.bytes(encoded));
       faults.addAll(new Replay(witness, executor).differencesFrom(other::ask));

@@ -22,7 +22,8 @@ public enum Flaw {
   IMMUTABLE_GLOBAL("P1", "an immutable global is set"),
   FLOAT("P2", "it uses floating point"),
   START("P2", "it has a start function"),
-  MEMORY("P3", "its one memory must be env.memory, of 1 to 16 pages (32 by P13) and with no maximum"),
+  MEMORY(
+      "P3", "its one memory must be env.memory, of 1 to 16 pages (32 by P13) and with no maximum"),
   IMPORT("P3", "an import is unknown, repeated or of the wrong type"),
   HEAP_BASE("P4", "it exports no immutable i32 global __heap_base"),
   ENTRY("P4", "an entry is missing or of the wrong type"),

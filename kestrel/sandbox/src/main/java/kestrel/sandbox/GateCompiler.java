@@ -62,8 +62,12 @@ final class GateCompiler {
     module.entries().values().forEach(function -> entries.put(function, function));
     defineSwitch("run", ACC_PUBLIC, FunctionType.ENTRY, entries);
     Map<FunctionType, SortedMap<Integer, Integer>> slots = new HashMap<>();
-    module.table().forEach((slot, function) ->
-        slots.computeIfAbsent(module.functions().get(function), _ -> new TreeMap<>()).put(slot, function));
+    module
+        .table()
+        .forEach((slot, function) ->
+            slots
+                .computeIfAbsent(module.functions().get(function), _ -> new TreeMap<>())
+                .put(slot, function));
     tableMethods.forEach((type, name) ->
         defineSwitch(name, ACC_STATIC, type, slots.getOrDefault(type, new TreeMap<>())));
   }
@@ -72,8 +76,8 @@ final class GateCompiler {
   private void defineSwitch(
       String name, int flags, FunctionType type, SortedMap<Integer, Integer> functions) {
     List<Way> ways = new ArrayList<>();
-    functions.forEach((key, function) ->
-        ways.add(new Way(key, code -> callIfKeyIs(code, key, function))));
+    functions.forEach(
+        (key, function) -> ways.add(new Way(key, code -> callIfKeyIs(code, key, function))));
     if (ways.isEmpty()) {
       ways.add(new Way(0, GateCompiler::trap));
     }

@@ -1,10 +1,10 @@
 package kestrel.sandbox;
 
-import java.lang.classfile.Instruction;
-import java.util.BitSet;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.util.BitSet;
 import java.util.List;
 
 /**

@@ -1,10 +1,5 @@
 package kestrel.sandbox;
 
-import java.lang.classfile.Instruction;
-import kestrel.sandbox.Search.Way;
-import java.util.function.UnaryOperator;
-import java.util.function.Consumer;
-import java.lang.classfile.instruction.IncrementInstruction;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -14,10 +9,12 @@ import static kestrel.sandbox.ModuleCompiler.INSTANCE_TYPE;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -33,14 +30,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import kestrel.sandbox.Search.Way;
 
 /**
  * Spreads one method's code over several small ones, its pieces, since the JIT would give up on the
  * whole ({@link JitBudget}).
  *
- * <p>The locals move to a {@code long[]} that the pieces share, but each piece has its own for owed fuel. Code is cut at labels, where the
- * JVM's stack is empty. A label that is reached from further down, or from another piece, is a
- * numbered entry. Each piece takes an entry's number, and returns the first that is not its own.
+ * <p>The locals move to a {@code long[]} that the pieces share, but each piece has its own for owed
+ * fuel. Code is cut at labels, where the JVM's stack is empty. A label that is reached from further
+ * down, or from another piece, is a numbered entry. Each piece takes an entry's number, and returns
+ * the first that is not its own.
  */
 final class MethodSplitter {
   static final MethodTypeDesc PIECE =
@@ -132,8 +133,7 @@ final class MethodSplitter {
       Consumer<CodeBuilder> body = code -> new PieceWriter(code).write(piece, nextEntry);
       ways.add(new Way(firstEntry(i), define.apply(body)));
     }
-    List<Way> callees =
-        Search.grouped(ways, group -> define.apply(code -> emitGroup(code, group)));
+    List<Way> callees = Search.grouped(ways, group -> define.apply(code -> emitGroup(code, group)));
     return code -> emitMethod(code, callees);
   }
 
@@ -143,12 +143,19 @@ final class MethodSplitter {
 
   /** Calls the piece, or the group of them, that has the entry. */
   private static void emitCall(
-      CodeBuilder code, List<Way> callees, int entry, int locals, int instance, Consumer<CodeBuilder> then) {
+      CodeBuilder code,
+      List<Way> callees,
+      int entry,
+      int locals,
+      int instance,
+      Consumer<CodeBuilder> then) {
     Consumer<CodeBuilder> arguments = it -> it.iload(entry).aload(locals).aload(instance);
     Search.emit(
         code,
         entry,
-        callees.stream().map(way -> new Way(way.from(), arguments.andThen(way.emit()).andThen(then))).toList());
+        callees.stream()
+            .map(way -> new Way(way.from(), arguments.andThen(way.emit()).andThen(then)))
+            .toList());
   }
 
   private void emitMethod(CodeBuilder code, List<Way> callees) {
@@ -167,7 +174,8 @@ final class MethodSplitter {
     Label done = code.newLabel();
     code.iload(entry).loadConstant(entries.size()).if_icmpeq(done);
     emitCall(code, callees, entry, locals, instance, it -> it.istore(entry).goto_(top));
-    code.labelBinding(done).aload(instance)
+    code.labelBinding(done)
+        .aload(instance)
         .invokestatic(ACCESS, "returnLocals", MethodTypeDesc.of(CD_void, INSTANCE_TYPE));
     if (type.result() instanceof ValueType result) {
       code.aload(locals).loadConstant(RESULT).laload().conversion(TypeKind.LONG, result.kind);

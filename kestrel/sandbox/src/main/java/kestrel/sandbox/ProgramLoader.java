@@ -21,7 +21,8 @@ final class ProgramLoader extends ClassLoader {
 
   Program.Entries entries() {
     try {
-      return (Program.Entries) loadClass(nameOf(ModuleCompiler.GATE)).getConstructor().newInstance();
+      return (Program.Entries)
+          loadClass(nameOf(ModuleCompiler.GATE)).getConstructor().newInstance();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the compiled program cannot be loaded", e);
     }

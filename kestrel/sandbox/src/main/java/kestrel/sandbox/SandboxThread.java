@@ -15,8 +15,8 @@ import java.util.function.Supplier;
  * <p>A function with L locals and B bytes of body holds at most B/2 operands. Its JVM frame has two
  * words for each local and four for each operand (see {@link Operands}), so 16L + 16B bytes and
  * some 200 more, against a P10 frame of 32 + L + B/8. That is under 128 bytes for each unit, or 16
- * MiB for all 131,072 (P13). The stack is four times that, to leave room for what the JIT inlines and for
- * the host; pages that are never touched cost nothing.
+ * MiB for all 131,072 (P13). The stack is four times that, to leave room for what the JIT inlines
+ * and for the host; pages that are never touched cost nothing.
  */
 public final class SandboxThread extends Thread {
   private static final long STACK_BYTES = 64L << 20;

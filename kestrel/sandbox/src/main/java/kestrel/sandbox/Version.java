@@ -26,7 +26,8 @@ public enum Version {
   private final long pageFuel;
   private final int dataBytesPerFuel;
 
-  Version(byte[] preamble, int maxInitialPages, int stackLimit, long pageFuel, int dataBytesPerFuel) {
+  Version(
+      byte[] preamble, int maxInitialPages, int stackLimit, long pageFuel, int dataBytesPerFuel) {
     this.maxInitialPages = maxInitialPages;
     this.preamble = preamble;
     this.stackLimit = stackLimit;

@@ -4,9 +4,10 @@
  *
  * <p>Code goes through three forms. {@link kestrel.sandbox.WasmModule#parse} decides whether the
  * bytes are a valid program, and names the {@link kestrel.sandbox.Flaw} if not. {@link
- * kestrel.sandbox.Program#compile} turns a valid module into JVM classes, which cannot fail: a function that is too large for one method is split. {@link kestrel.sandbox.Program#call}
- * runs one entry on a fresh {@link kestrel.sandbox.Instance}. An {@link
- * kestrel.sandbox.Interpreter} can take the compiler's place, for a second opinion.
+ * kestrel.sandbox.Program#compile} turns a valid module into JVM classes, which cannot fail: a
+ * function that is too large for one method is split. {@link kestrel.sandbox.Program#call} runs one
+ * entry on a fresh {@link kestrel.sandbox.Instance}. An {@link kestrel.sandbox.Interpreter} can
+ * take the compiler's place, for a second opinion.
  *
  * <p>A program can reach nothing but its instance and its {@link kestrel.sandbox.Host}, because the
  * compiler emits no other reference, and the JVM verifies what it emits. Fuel bounds its time, 256

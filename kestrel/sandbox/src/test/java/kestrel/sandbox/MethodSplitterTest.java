@@ -1,6 +1,5 @@
 package kestrel.sandbox;
 
-import org.junit.jupiter.api.Timeout;
 import static kestrel.sandbox.Code.I64;
 import static kestrel.sandbox.Code.VOID;
 import static kestrel.sandbox.Code.code;
@@ -12,6 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class MethodSplitterTest {
   private static final int ROUNDS = 0;
@@ -50,7 +50,8 @@ class MethodSplitterTest {
     Code body = code().op(Op.LOOP, VOID).i32(0).times(3000, code().op(Op.I32_CLZ)).drop();
     byte[] module = new ModuleSource().entry("go", body.op(Op.BR, 0).end().i64(0)).toBytes();
 
-    assertThat(Program.compile(module).call("go", new byte[0], 1 << 20, new NoHost()).aborted()).isTrue();
+    assertThat(Program.compile(module).call("go", new byte[0], 1 << 20, new NoHost()).aborted())
+        .isTrue();
   }
 
   /** It traps unless its local is zero, sets that, and returns before its deep stack. */

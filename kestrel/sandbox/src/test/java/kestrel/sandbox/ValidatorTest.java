@@ -35,7 +35,8 @@ class ValidatorTest {
   @EnumSource(to = "NESTING")
   void everyLimitMayBeReachedButNotPassed(Limit limit) {
     IntFunction<byte[]> module = size -> moduleOfSize(limit, size);
-    assertThatNoException().isThrownBy(() -> Program.compile(module.apply(limit.most(Version.FIRST))));
+    assertThatNoException()
+        .isThrownBy(() -> Program.compile(module.apply(limit.most(Version.FIRST))));
     assertThat(flawOf(module.apply(limit.most(Version.FIRST) + 1))).isEqualTo(Flaw.LIMIT);
   }
 

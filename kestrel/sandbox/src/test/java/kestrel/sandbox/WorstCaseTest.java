@@ -66,7 +66,8 @@ class WorstCaseTest {
       source.function("(JJ)I", LOCALS, shape.fill());
     }
     List<byte[]> files = compile(source);
-    assertThat(longestMethodBytes(files)).isLessThan(15 * Limit.BODY_BYTES.most(Version.FIRST) + 1000);
+    assertThat(longestMethodBytes(files))
+        .isLessThan(15 * Limit.BODY_BYTES.most(Version.FIRST) + 1000);
     assertThat(files.stream().mapToInt(file -> file.length).sum()).isLessThan(4 << 20);
   }
 
@@ -78,7 +79,8 @@ class WorstCaseTest {
     source.function("()J", body.times(64, code().end()));
     List<byte[]> files = compile(source);
     int[] tables =
-        files.stream().flatMap(file -> parse(file).methods().stream())
+        files.stream()
+            .flatMap(file -> parse(file).methods().stream())
             .flatMap(method -> method.code().orElseThrow().elementStream())
             .mapToInt(element ->
                 element instanceof TableSwitchInstruction table
@@ -142,7 +144,9 @@ class WorstCaseTest {
     WasmModule module = WasmModule.parse(source.toBytes());
     new ProgramLoader(module).loadAll();
     ModuleCompiler compiler = new ModuleCompiler(module);
-    return compiler.units().stream().flatMap(unit -> compiler.compile(unit).values().stream()).toList();
+    return compiler.units().stream()
+        .flatMap(unit -> compiler.compile(unit).values().stream())
+        .toList();
   }
 
   private static int longestMethodBytes(List<byte[]> files) {

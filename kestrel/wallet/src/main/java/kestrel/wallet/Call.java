@@ -1,8 +1,8 @@
 package kestrel.wallet;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;

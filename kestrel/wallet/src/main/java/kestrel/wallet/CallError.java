@@ -23,7 +23,9 @@ public enum CallError {
   NO_METADATA(0x0704, "the program has no metadata, which clients need"),
   NOT_SCHEDULED(0x0705, "no upgrade was scheduled by then: it may have come into force"),
   NOT_UPLOADED(0x0706, "a chunk of the program is missing: run kestrel council upload"),
-  TOO_LARGE(0x0707, "that block lacks the fuel to enact so large a program: try one that holds no election"),
+  TOO_LARGE(
+      0x0707,
+      "that block lacks the fuel to enact so large a program: try one that holds no election"),
   MINIMUM_THRESHOLD(0x0b00, "a multisig's threshold must be at least 2"),
   ALREADY_APPROVED(0x0b01, "the sender has approved already, or no more approvals are needed"),
   TOO_FEW_SIGNATORIES(0x0b03, "the multisig has too few signatories for its threshold"),

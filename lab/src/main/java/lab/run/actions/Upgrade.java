@@ -1,9 +1,8 @@
 package lab.run.actions;
 
-import lab.wasm.LargePrograms;
-import lab.Dice;
 import kestrel.crypto.Hash;
 import kestrel.wallet.Call;
+import lab.Dice;
 import lab.ledger.Accounts;
 import lab.ledger.Program;
 import lab.load.Ticket;
@@ -11,6 +10,7 @@ import lab.run.Action;
 import lab.run.Site;
 import lab.scenario.Section;
 import lab.scenario.Step;
+import lab.wasm.LargePrograms;
 
 /** Schedules a program, through the target's nodes on the host of its first. */
 final class Upgrade implements Action {
@@ -38,7 +38,8 @@ final class Upgrade implements Action {
       byte[] code =
           bytes == 0
               ? program.code()
-              : LargePrograms.enlarged(program.code(), bytes, new Dice(site.plan().seed(), "program", 0));
+              : LargePrograms.enlarged(
+                  program.code(), bytes, new Dice(site.plan().seed(), "program", 0));
       Signatory proposer = new Signatory(turn, council.signer(0), turn.nodes());
       if (bytes > 0) {
         for (Call.Upload chunk : Call.Upload.allOf(code)) {
@@ -48,7 +49,9 @@ final class Upgrade implements Action {
       Signatory approver = new Signatory(turn, council.signer(1), turn.nodes());
       awaitOnChain(approver.send(new Call.Approve(Hash.of(code)), true), site.unitMillis());
       long at = block > 0 ? block : turn.host().progress().head() + ahead;
-      proposer.send(bytes == 0 ? new Call.Upgrade(code, at) : new Call.ScheduleUploaded(code.length, at), true);
+      proposer.send(
+          bytes == 0 ? new Call.Upgrade(code, at) : new Call.ScheduleUploaded(code.length, at),
+          true);
     }
   }
 

@@ -24,7 +24,9 @@ public final class ProgramCache {
   public static final byte[] CODE = ":code".getBytes(US_ASCII);
   static final byte[] NEXT_CODE = ":code:next".getBytes(US_ASCII);
 
-  /** A larger one would hold up its first call for seconds, and is left to {@link #compileAhead}. */
+  /**
+   * A larger one would hold up its first call for seconds, and is left to {@link #compileAhead}.
+   */
   private static final int PREPARED_BYTES = 262_144;
 
   private final int capacity;
