@@ -9,6 +9,8 @@ on a loop of 42 instructions with fuel:
 | Chicory's compiler | 3.3 | It falls back to that interpreter, and validity would follow a dependency's version |
 | **Our own, on the JDK's class-file API** | 2.5 | We must show that every valid program compiles |
 
+This page is of version 1. [Version 2](large-programs.md) splits functions and classes further.
+
 ## Every valid program compiles
 
 The JVM has three limits that a valid program could otherwise break.

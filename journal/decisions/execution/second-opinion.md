@@ -5,7 +5,7 @@ The [second run](confirming-a-rejection.md) of a rejected block compiles the pro
 
 ## When to run it
 
-The interpreter takes 5 to 30 times as long as compiled code, so a block of endless loops takes it over ten seconds.
+The interpreter takes 4 to 9 times as long as compiled code on [real runtimes](large-programs.md#the-outside-test), about 6 ns for each unit of fuel. A block that uses all its fuel would take it over ten seconds.
 
 | Option | Why not, or why |
 |---|---|
@@ -37,8 +37,8 @@ Its unsigned comparisons are arithmetic, since merged comparisons are what the J
 
 ## A generator that can find an engine's bugs
 
-Six bugs were planted in a prototype of an x86-64 compiler, one at a time. The 230 call vectors caught none, and 600 hot programs one. The older generators draw trees of expressions, so no operand ever waits under a write to a local.
-`StackFunction` draws an instruction at a time. With `bin/lab diff --stack-programs 500`, seed 1, the sound prototype agreed with Kestrel, and each bug showed:
+Six bugs were planted in [the prototype of an x86-64 compiler](large-programs.md#the-engine), one at a time. The 230 call vectors caught none, and 600 hot programs one. The older generators draw trees of expressions, so no operand ever waits under a write to a local.
+`StackFunction` draws an instruction at a time. With `bin/lab diff --stack-programs 500`, seed 1, at `490f3aee`, the sound prototype agreed with Kestrel, and each bug showed:
 
 | Planted bug | Programs that agreed before it showed |
 |---|---|
