@@ -28,7 +28,7 @@ test("chunks from any members are scheduled once they make the approved code", (
   assert.deepEqual(chain.send(author, upload(0)), ["NotAuthorized"]);
   assert.deepEqual(chain.send(bob, upload(0)), []);
   assert.deepEqual(chain.send(alice, schedule()), ["NotUploaded"]);
-  chain.send(alice, upload(1, new Uint8Array(chunks[1].length)));
+  chain.send(alice, upload(1, new Uint8Array(chunks[1].length).fill(1)));
   assert.deepEqual(chain.send(alice, schedule()), ["NotAuthorized"]);
   chain.send(alice, upload(1));
   chain.send(alice, upload(15, chunks[1]));

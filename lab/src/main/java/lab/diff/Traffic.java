@@ -32,9 +32,9 @@ final class Traffic {
   static final String EVERYDAY = "everyday";
 
   /** A run of the current program at these depths fills the stack (P10) exactly. */
-  private static final int FULL_DEPTH = 367;
+  private static final int FULL_DEPTH = 374;
 
-  private static final int FULL_WIDE_DEPTH = 38;
+  private static final int FULL_WIDE_DEPTH = 31;
   private static final int MAX_MEMORY = 1 << 24;
   private static final long AMPLE_FUEL = 9_000_000;
   private static final int BLOCKS_AWAY = 7 * Cast.EPOCH_BLOCKS;

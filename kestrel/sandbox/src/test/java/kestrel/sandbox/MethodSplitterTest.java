@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 class MethodSplitterTest {
   private static final int ROUNDS = 0;
   private static final int SUM = 1;
-  private static final int STEPS = 60;
+  private static final int STEPS = 120;
 
   /** Parameters, an operand, a carried value, a table and a loop all cross between pieces. */
   @Test
@@ -29,7 +29,7 @@ class MethodSplitterTest {
     body.op(Op.LOCAL_TEE, ROUNDS).op(Op.I32_EQZ).op(Op.BR_IF, 1).drop();
     body.then(steps(7)).op(Op.BR, 0).end().trap().end();
     body.op(Op.LOCAL_SET, SUM).op(Op.I64_EXTEND_I32_S).op(Op.LOCAL_GET, SUM).op(Op.I64_XOR);
-    ModuleSource source = new ModuleSource();
+    ModuleSource source = new ModuleSource().marked();
     int large = source.function("(IJ)J", 126, body);
     Code go = code().i32(0).i32(-11).i64(Long.MAX_VALUE).call(large).op(Op.I64_STORE, 0, 0);
     byte[] module = source.entry("go", go.i64(Instance.span(0, 8))).toBytes();
