@@ -34,6 +34,8 @@ public final class Peer {
     RESERVED,
     /** In a place of its own (N5.1). */
     PINNED,
+    /** In a place that it keeps only while the trees use the connection (N17). */
+    FOR_TREES,
     /** About to be closed. */
     LEAVING
   }
@@ -61,6 +63,10 @@ public final class Peer {
   public @Nullable Hello hello;
   Set<Feature> features = Set.of();
   List<Key> provedKeys = List.of();
+
+  /** Those of this node's own Hello. */
+  List<Hello.Proof> shownProofs = List.of();
+
   public WorkLedger.Account account;
 
   /** The member or the pinned identity that pays for it, if its address does not. */
@@ -73,6 +79,13 @@ public final class Peer {
 
   /** The last that it sent (N13.1). */
   public Route route = Route.UNKNOWN;
+
+  public final TreeLink tree = new TreeLink();
+
+  /** When the last message came from it, and went to it. */
+  public long heardMillis;
+
+  public long sentMillis;
 
   /** N8: of the last roll that it sent. */
   public @Nullable Beat lastRoll;
@@ -114,6 +127,11 @@ public final class Peer {
   /** N13.1: whether it takes transactions, and so has some to pass on. */
   public boolean relays() {
     return status().followsVotes();
+  }
+
+  /** N16. */
+  public boolean isNear() {
+    return roundTrip.isWithin(Pings.NEAR_MILLIS);
   }
 
   public boolean hasStatus() {
@@ -193,7 +211,7 @@ public final class Peer {
   }
 
   /** The first key that it has proved of this set. */
-  @Nullable Key keyIn(ValidatorSet set) {
+  public @Nullable Key keyIn(ValidatorSet set) {
     for (Key key : provedKeys) {
       if (set.contains(key)) {
         return key;

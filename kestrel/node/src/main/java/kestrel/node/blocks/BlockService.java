@@ -147,7 +147,11 @@ public final class BlockService {
     if (!suspects.isEmpty()) {
       suspects.replaceAll((hash, wasBacked) -> wasBacked || consensus.isBacked(hash));
     }
-    Effect.Build likely = consensus.likelyBuild();
+    expect(consensus.likelyBuild());
+  }
+
+  /** What the engine will probably ask for in the next slot, if anything. */
+  public void expect(Effect.@Nullable Build likely) {
     if (!Objects.equals(likely, lastLikely)) {
       lastLikely = likely;
       headStart.expect(likely);
