@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 class MethodSplitterTest {
   private static final int ROUNDS = 0;
   private static final int SUM = 1;
-  private static final int STEPS = 120;
+  private static final int STEPS = 240;
 
   /** Parameters, an operand, a carried value, a table and a loop all cross between pieces. */
   @Test
