@@ -173,7 +173,10 @@ record Upgrades(Stage stage) {
         stage
             .lightOffer(branch)
             .add("approving", member(1), new Call.Approve(Hash.of(code)))
-            .add("upload", member(0), new Call.Upload(last.index(), stage.dice.bytes(last.chunk().length)))
+            .add(
+                "upload",
+                member(0),
+                new Call.Upload(last.index(), stage.dice.bytes(last.chunk().length)))
             .add("upgrade with a wrong chunk", member(0), schedule)
             .add("upload", member(0), last)
             .add("uploaded upgrade", member(0), schedule));
