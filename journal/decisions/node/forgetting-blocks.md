@@ -32,4 +32,7 @@ Blocks later came to stay while 64 GiB were free, and the last 20 GiB however fu
 | **Let those 20 GiB take at most half of the room that there is for them** | Chosen. On a disk of over 40 GB it changes nothing |
 
 The blocks that N11 demands still stay, whatever the disk: about 4.5 GB on the fast preset at that rate.
-The code that chooses what to forget also warns, once, at three quarters of the room, so no block can go before the warning. `HistoryRoomTest` plays two weeks on disks of 10 GiB to 1,000. No real disk was filled.
+The code that chooses what to forget also warns, once, at three quarters of the room, so no block can go before the warning. `HistoryRoomTest` plays two weeks on disks of 10 GiB to 1,000.
+
+**On a real file system** of 12 GiB in memory, the store alone took 36,000 blocks of 1,600 payments, with a node's default limits and both indexes. That is four hours of the fast preset.
+It warned at block 13,248, first forgot at 17,728, and from then on left between 5.4 and 5.9 GiB free, through compactions too. Its states did not change, and it had no events, so a whole node has still not been run for that long.

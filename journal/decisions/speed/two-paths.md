@@ -5,7 +5,7 @@
 **Method.** `bin/lab bench member --keys 10` on an idle VM of 32 cores, three runs side by side, 30 s each. Marks in the node timed each stage, and switches turned single changes off. Neither is kept.
 Like runs differed by a quarter, so a change's own gain is given in its own stage. *Harness* means blocks given straight to `BlockImporter` on four cores of a busy machine, with the forms in turn. *Earlier* means a prototype on `7cca5b06`, on another VM.
 
-## Where the time goes now
+## Where the time went
 
 Medians in ms, at `8626a241`. They do not add up to the whole. The floors are modelled, from 1 ms for a sync, 1 µs to replay a payment, and 1 GB/s of hashing.
 

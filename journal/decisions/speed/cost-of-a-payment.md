@@ -1,0 +1,83 @@
+# What a payment costs a validator
+
+**The problem.** A validator should spend 105 µs on a payment at 4,000 a second, and a wallet's node 170. On crowded cores of a Zen 5 they took 163 and 223.
+On the benchmark host that we then got, a Zen 3 with AVX2, a validator among 599 took 303. These figures depend much on the processor, and "AMD EPYC" does not name one.
+
+## Where the time goes
+
+`bin/lab bench member` at `aaa3bdf2b`, on three crowded cores of a Zen 5, at half speed: 2,000 a second, in slots of 800 ms. The figures are by async-profiler, in µs a payment, and only their shares mean anything.
+
+| Stage | Of 599 | What it is |
+|---|---|---|
+| `consensus` | 178 | About 1,000 messages a second. Settling after a few checked votes takes 26, the pass that ends each event 34, and listeners 15 |
+| Sockets and TLS | 122 | The same messages, and 800 sent |
+| Votes' signatures | 61 | In batches so small that a third of the work goes to the library |
+| Payments' signatures | 29 | |
+| `validate` | 17 | A third is the sender's lookup |
+| Trials | 40 | A fifth is trying again on a new head |
+| Importing, with the trie | 32 | |
+| Indexes | 14 | Without their compaction, which begins later |
+| Rows, bodies and rounds | 20 | |
+| The JIT and the collector | 45 | |
+
+**Three fifths is paid for messages and wake-ups,** and not for payments. The rest is flat.
+
+| Calls of the program, for a payment | `aaa3bdf2b` | `274bf124f` |
+|---|---|---|
+| `validate` | 1.07 | 1.06 |
+| `identify`, for the pool and for the index | 2.04 | 2.04 |
+| Trials | 2.72 | 2.50 |
+| Run by the block's workers or the builder | 0.09 | 0.04 |
+| Run on the block's own thread | 0.19 | 0.14 |
+| **All** | **6.1** | **5.8** |
+| Allocated by the whole node, kB | 51 | 49 |
+
+That is one run of each. Two calls would do, but the count misleads: both `identify`s together are under 1% of the time.
+
+## The changes
+
+| Change | Its own gain |
+|---|---|
+| [Fences in the field's product](signatures-in-lanes.md#four-lanes) | With AVX2, 34.6 → 15.6 µs a signature. Nothing with AVX-512 |
+| Check the waiting votes of all peers together | With the fences, `verify` fell from 36-40 to 22-26 on the benchmark host. Not timed alone. It gains only where checks queue |
+| Try transactions as they become ready, on `pool-check` | A quarter fewer calls on the block's thread, by the count above. Trials no longer hold up an answer or a relay, and nothing behind a gap gets one |
+| Gossip that has piled up shares one finishing pass | None on an idle host: `consensus` took 42-46 in 0.2.0, and takes 46-47. That pass was a third of a late one by profile, and we did not time a late one afterwards |
+| A block begins to execute before it is listed, and its root is tried before its entries' checks | Up to 3 ms of a prevote, by [the earlier stages](two-paths.md). Not timed alone |
+| Signatures' verdicts in a table without objects | It replaces maps of up to 400,000 entries, which the collector copied. Not timed alone, and `GC Thread` did not fall |
+| Index a block from memory | 1.4 of 422 in a profile. Not timed afterwards |
+| Wake nobody under the pool's lock | Not timed |
+
+So the fences are the only large gain. [The results](../../../docs/results/member.md) have all the changes together.
+The simulator finishes after each event, so only the node's own tests and real networks run the shared pass.
+
+## Measured, and not taken
+
+**The indexes cost about 9 µs and 380 bytes in the long run,** where short runs show 6 µs. The store alone took 16 million payments, once for each row, on a crowded machine. Tables hold the bodies too.
+
+| | Indexing, µs | Flushing | Compacting | Bytes compacted |
+|---|---|---|---|---|
+| Merge 8 new tables at once, as now | 4.4 | 1.05 | 3.5 | 233 |
+| Merge 24 | 4.7 | 1.02 | 2.2 | 134 |
+| And do not compress records | 4.4 | 0.87 | 1.6 | 135 |
+
+The last would save 2 µs and 100 bytes. It moves the point at which RocksDB stalls writes, and was not run under faults.
+Packing entries into sorted runs would save nearly all of the 9, by our estimate. But a search would read a value in each run where it now reads a filter in each span, and anyone can cause a search.
+
+**A lock for each group of senders** still has nothing to win. In that profile the pool's own work was about 2% of the node.
+
+## What stands in the way
+
+On the Zen 3, a validator among 599 takes 226 µs.
+
+| Thread | µs | What might close it |
+|---|---|---|
+| `consensus` and the sockets | 83 | Fewer messages, as in a tree. The benchmark's peers do not form one |
+| `admit`: signatures and `validate` | 42 | [A lazy pool](lazy-pool.md) on a leaf saved 14 on a Zen 5. Signatures are 2.2 times their floor |
+| `verify` | 25 | Checking only a quorum would save a third |
+| Trials | 22 | A fifth are repeated, since a call's input names the parent |
+| The optimizing compiler | 12 | Time. It takes 5 over the first five minutes |
+
+We put all signatures at 45 µs there, so on that processor 105 needs every row of this table.
+
+**`fast/cost.toml` does not settle on that host.** In all six runs, of both versions, `pool-check` was busy and the wallet's `rpc` took 87 to 146 µs, which we read as a backlog. They finalized 2,884 to 4,008 a second, with no node over 1.6 cores.
+The lowest was the new version's. We did not trace it.
