@@ -59,5 +59,4 @@ The next thing to try is to refuse so only those addresses that hold much alread
 
 ## With the new pool and door
 
-`lab/scenarios/fast/cost.toml` was run from a cold start on four saturated cores, at 4,000 a second, once for each build. `280d1b16` carried 810 a second, and `7cca5b06` 1,240.
-In the first run 201,802 payments were never finalized, and only 397 of those had been refused. The rest seem to have had no answer, and `accepted-is-kept` held on its sample. It is not traced.
+A cold `lab/scenarios/fast/cost.toml` on four saturated cores once carried 810 a second, and never recovered. That had [another cause](../../decisions/node/wallets-that-come-back.md), which is cured.

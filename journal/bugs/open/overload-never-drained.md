@@ -20,15 +20,14 @@ The first two ran at `c66272a4`, and the rest a few commits later. `collapse.tom
 
 | Violation | Verdict |
 |---|---|
-| "Accepted, and lost it" | The nodes were late, and had lost nothing. Overloaded authors make blocks as small as a sixteenth, which the checker takes for blocks with room. We left it so, since a network that starves payments should fail. A node that gives out such a payment's nonce gets another charge, "forgot it" |
+| "Accepted, and lost it" | The nodes were late, and had lost nothing. Overloaded authors made blocks as small as a sixteenth, and now a quarter, which the checker takes for blocks with room. We left it so, since a network that starves payments should fail. A node that gives out such a payment's nonce gets another charge, "forgot it" |
 | The model could not tell whether a block was full, on seed 202 | The record's. It gives that reason only for a block that was recorded without its events, which the lab then did after most errors. `9f81c3c2` mended that |
 | Long pauses | The nodes', for want of CPU. In the longest, of 40 s, the three Ordos were about 90 blocks [behind](ordo-arrears.md), and held half of the keys. The others were not traced |
 
 **Not explained.** The four violations of `fast/mixed-rows.toml`, on seed 3 with slots of 400 ms. Their kind was not kept, and they have not come again: at `7ca0782d`, or at `5d4a5efb` on 32 cores, where all 92,563 transactions were finalized.
 Nor is the cause known of [two stalls on seed 2](../../../docs/results/fast.md#what-went-wrong). Neither has an expected failure, since we know of nothing that brings either about.
 
-**Why it is left.** A node accepts by its room, and not by what authors will find time for. So under overload the wait is the backlog over their pace, and an era can end first, which P34 allows.
-Only refusing sooner would bound it, and [both ways of that](load-jump-never-recovers.md#what-is-left-and-why) have failed.
+**Why it is left.** A node now [bounds the wait](../../decisions/node/refusing-early.md), unless it is of 0.2.0 or is told to refuse nothing. Behind such a node the wait is the backlog over the authors' pace, and an era can end first, which P34 allows.
 
 **Test.** `fast/collapse.toml`, which is too long for `bin/test`. It has no expected failure of its own: a wait of minutes takes minutes to show, and the collapse behind it has [one](load-jump-never-recovers.md#refusing-before-validating).
 Nor can the unexplained run have one, since nobody can stage it again.

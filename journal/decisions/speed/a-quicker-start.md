@@ -60,5 +60,26 @@ These are single restarts on a shared machine, at 1,500 a second:
 - Compiler threads at nice 10 gave nothing that we could tell from noise: caught up after 4.5, 7.5 and 8.4 s, against 4.8 to 7.4.
 - The start cache already holds method profiles, and an earlier trial of a longer training gained nothing. Starting with Flight Recorder turns that cache off, so these profiles are thread dumps.
 
-**What stands in the way.** From listening to the first import took 1.4 to 2.9 s here, and up to 5.6 on the quiet machine, of which the import is 0.5. That is not traced.
+**What stands in the way.** From listening to the first import took 1.4 to 2.9 s here, and up to 5.6 on the quiet machine, of which the import is 0.5.
 Opening 150 signing logs and their mirror was a third of the main thread's work.
+
+### Where the time goes
+
+This is a profile of one restart, at 1,500 payments a second on a crowded machine. It took 17 s of CPU in the 9 s until the node was caught up, and both cores were full throughout.
+
+| Work | s of CPU |
+|---|---|
+| The optimizing compiler, and the quick one | 3.5; 2.9 |
+| Executing the 10,000 payments that it had missed | About 3.3 |
+| The consensus thread, a third of it at first in loops over 150 keys | 1.8 |
+| Opening files | 1.3 |
+| Validating peers' payments | 0.8 |
+
+So nothing waits between listening and the first import: the cores are taken. Compiling is half of the first 3 s, since the cache's profiles start it at once.
+
+| On the quiet machine, three restarts each | Listening, s | Caught up | Voting |
+|---|---|---|---|
+| `aaa3bdf2b` | 2.8 to 3.1 | 8.5 to 9.3 | 11.3 to 13.0 |
+| `0f51c613d`, with only the quick compiler | 2.2 to 2.4 | 6.0 to 6.8 | 7.9 to 8.7 |
+
+So even with no optimizing compiler at all, 7 s is missed. And the JVM has no supported way to hold that compiler back for a few seconds and then let it go. The claim, which takes 1 to 3 s after catching up, would have to overlap the import.
