@@ -72,6 +72,8 @@ export class Arrivals {
   /** By short id. */
   private readonly waiting = new Map<string, Item>();
   private readonly queues = new Map<string, Queue>();
+  /** Only from these can a transaction be hastened. Every offer asks, and mostly there are none. */
+  private readonly longQueues = new Set<Queue>();
   private readonly turns = new FairQueue();
   /** What one of each origin's last took. */
   private readonly costs = new Recent<{ millis: number }>(REMEMBERED_ORIGINS);
@@ -110,7 +112,7 @@ export class Arrivals {
 
   /** Another origin has it too. Being first with a transaction must be no way to bury it in junk. */
   hasten(id: string, origin: string): void {
-    const item = this.weight > this.capacity / 256 && this.waiting.get(id);
+    const item = this.longQueues.size > 0 && this.waiting.get(id);
     if (!item) return;
     const { weight = 0 } = this.queues.get(bySize(origin, item)) ?? {};
     if (item.queue!.weight > 2 * weight + this.capacity / 256) this.enqueue(item, origin);
@@ -124,8 +126,7 @@ export class Arrivals {
     if (Math.min(this.weight, queue.weight * this.queues.size) >= this.capacity) return false;
     item.queue = queue;
     queue.items.push(item);
-    queue.weight += weightOf(transaction);
-    this.weight += weightOf(transaction);
+    this.weigh(queue, weightOf(transaction));
     if (queue.items.length === 1) {
       this.turns.add(origin, () => this.takeTurn(queue));
       this.queues.set(origin, queue);
@@ -133,6 +134,12 @@ export class Arrivals {
     this.waiting.set(id, item);
     if (this.batches < MAX_BATCHES) void this.work();
     return true;
+  }
+
+  private weigh(queue: Queue, added: number): void {
+    this.weight += added;
+    if ((queue.weight += added) > this.capacity / 256) this.longQueues.add(queue);
+    else if (this.longQueues.size > 0) this.longQueues.delete(queue);
   }
 
   delete(id: string): void {
@@ -173,8 +180,7 @@ export class Arrivals {
     this.next = [];
     for (let left = count; left > 0 && queue.items.length > 0; left--) {
       const item = queue.items.shift()!;
-      queue.weight -= weightOf(item.transaction);
-      this.weight -= weightOf(item.transaction);
+      this.weigh(queue, -weightOf(item.transaction));
       if (item.isSent || this.waiting.get(item.id) !== item) continue;
       item.isSent = true;
       this.next.push({ item, queue, millis });

@@ -212,9 +212,16 @@ export function draftHeader(header: UnsealedHeader): Header {
   return sealHeader(header, { sign: () => Buffer.alloc(64) });
 }
 
-/** E5, from the transaction's hash. */
+const lastShortened = { hash: "", id: "" };
+
+/**
+ * E5, from the transaction's hash. Several parts of the node ask for the same one in turn, and V8 would
+ * have to hash each new string again to look it up.
+ */
 export function shortId(hash: Hash): Hex {
-  return hash.slice(0, 2 + 16);
+  if (hash === lastShortened.hash) return lastShortened.id;
+  lastShortened.hash = hash;
+  return (lastShortened.id = hash.slice(0, 2 + 16));
 }
 
 export const MAX_BODY_LENGTH = 65_535;

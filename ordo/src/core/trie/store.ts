@@ -11,6 +11,14 @@ const REFERENCE_BYTES = 1 + HASH_BYTES;
 /** For a header, a bitmap, and a value with its address. */
 const OTHER_BYTES = 6 + REFERENCE_BYTES + ADDRESS_BYTES;
 
+/** How a node holds its value, and the kinds of node by that. */
+const [NONE, INLINE, HASHED] = [0, 1, 2];
+const [LEAVES, BRANCHES] = [false, true].map((isBranch) =>
+  ["none", "inline", "hashed"].map(
+    (held) => KINDS.find(({ branch, value }) => branch === isBranch && value === held)!,
+  ),
+);
+
 export interface Edited {
   source: Buffer;
   partialAt: number;
@@ -43,7 +51,7 @@ export function store(node: Edited, pages: PageWriter, isTop: boolean): void {
     OTHER_BYTES + partialBytes + (REFERENCE_BYTES + ADDRESS_BYTES) * count,
   );
   const out = pages.page;
-  let at = writeOpening(out, start, node, !value ? "none" : isHashed ? "hashed" : "inline");
+  let at = writeOpening(out, start, node, !value ? NONE : isHashed ? HASHED : INLINE);
   if (isOld) {
     at = copyBytes(value.source, value.valueAt - (isHashed ? 0 : 1), value.childrenAt, out, at);
   } else if (value) {
@@ -68,9 +76,9 @@ export function store(node: Edited, pages: PageWriter, isTop: boolean): void {
 }
 
 /** The header, the partial key and the bitmap. Like those below, it returns where they end. */
-function writeOpening(out: Buffer, at: number, node: Edited, held: string): number {
+function writeOpening(out: Buffer, at: number, node: Edited, held: number): number {
   const { source, partialAt, partialLength, bitmap } = node;
-  const { high, mask } = KINDS.find((kind) => kind.branch === bitmap > 0 && kind.value === held)!;
+  const { high, mask } = (bitmap > 0 ? BRANCHES : LEAVES)[held];
   out[at++] = high | Math.min(partialLength, mask);
   for (let rest = partialLength - mask; rest >= 0; rest -= layout.lengthStep) {
     out[at++] = Math.min(rest, layout.lengthStep);
