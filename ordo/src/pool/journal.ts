@@ -30,6 +30,8 @@ const FILES = [
 ];
 /** The files are written anew once each has this much more than twice what is kept. */
 const SLACK_BYTES = 2 ** 24;
+/** Records go to the files together, at a save or at so many bytes, since a write costs as much as the rest. */
+const GATHERED_BYTES = 2 ** 16;
 const FLUSH_DELAY_MILLIS = 50;
 /** Under load, syncs that follow one another at once would each serve only a few clients. */
 const SAVE_EVERY_MILLIS = 20;
@@ -65,6 +67,8 @@ export class Journal {
   private lastStamp = 0;
   /** Of the records in each. */
   private length = 0;
+  /** The last of those, which are not in the files yet. */
+  private gathered = { lines: [] as Buffer[], bytes: 0 };
   private savedLength = 0;
   private keptBytes = 0;
   private needsRewrite = false;
@@ -173,6 +177,7 @@ export class Journal {
   private entry(key: string): Entry | undefined {
     const place = this.places.get(key);
     if (!place) return undefined;
+    if (place.copies === this.copies && place.at >= this.length - this.gathered.bytes) this.writeGathered();
     let entry: Entry | undefined;
     const damaged = place.copies.filter((copy) => !(entry ??= copy.read(key, place)));
     if (!entry) throw new Error(`${key} is damaged in both files. Start the node again`);
@@ -236,9 +241,16 @@ export class Journal {
 
   private append(data: Buffer): Place {
     const { copies, length: at } = this;
-    for (const copy of copies) copy.write(data, at);
+    this.gathered.lines.push(data);
     this.length += data.length;
+    if ((this.gathered.bytes += data.length) >= GATHERED_BYTES) this.writeGathered();
     return { copies, at, length: data.length };
+  }
+
+  private writeGathered(): void {
+    const data = Buffer.concat(this.gathered.lines);
+    for (const copy of this.copies) copy.write(data, this.length - data.length);
+    this.gathered = { lines: [], bytes: 0 };
   }
 
   /** What replaces a record is on disk before its deletion can be. */
@@ -261,6 +273,7 @@ export class Journal {
 
   private async sync(): Promise<void> {
     if (this.savedLength === this.length) return;
+    this.writeGathered();
     const isDraft = this.savedLength < 0;
     this.savedLength = this.length;
     await Promise.all(this.copies.map((copy) => copy.save(this.length, this.lineage, isDraft)));
@@ -268,6 +281,7 @@ export class Journal {
 
   /** What is written meanwhile goes to the new files, and is confirmed only by the next save. */
   private async rewrite(): Promise<void> {
+    this.writeGathered();
     const old = this.copies;
     this.copies = FILES.map(({ name, start }) => Copy.draft(join(this.folder, name), start));
     [this.length, this.savedLength] = [0, -1];
