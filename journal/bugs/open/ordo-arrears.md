@@ -156,4 +156,11 @@ bin/lab bench member --client ordo --rate 300 --slot-millis 500 --slowdown 10 --
 ```
 
 In one run on a crowded machine, once the measured part began, the node imported nothing for 14 s, and then for 27 s, though it rested for most of that. It missed every vote, and did not keep all its peers. It caught up within 10 s of the load's end.
-Its imports took under 2 s each, so executing is not what holds it up. The cause was not traced. Look first at the wire's thread, which now competes with the others for the core, and at the start of the votes' thread.
+
+**The cause,** from three more runs on a crowded machine. The longest times with no import were 13, 22 and 39 s. Two were profiled.
+
+- The node is still cold, since 30 s on that host are 3 s of work. V8's four compiling threads took 26% of the process, the wire 18%, and the node's own thread 20 to 35%.
+- That thread gave a fifth to its ticks, so it read its 34 peers more slowly than they wrote. The proof that would let it rest, and the next body, lay behind their votes. In the worst run it learnt that it was behind only after 36 s.
+- Once it rested, by when the load had ended, it imported two to six blocks a second.
+
+It may not rest without a proof, since finality could be waiting for its vote. A cure would ask for the proof on a new connection, which has no backlog. That was not built.

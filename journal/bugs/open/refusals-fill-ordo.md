@@ -34,3 +34,6 @@ No accepted payment was lost in any. So such a node no longer stops taking payme
 
 The test is the last of `ordo/test/door.test.ts`. At the measured costs about 250 of its 5,000 pass, where it asks for 1,000.
 It was once counted as passing, with costs that had been chosen to clear that number. That form stays only as the test of the share of time.
+
+**Where the time goes.** At 3,000 offered a second, with two crowded cores and a profiler on, it finalized 338 a second and a refusal's p99 was 1.5 s (one run, which the checker passed). A refusal took about 0.2 ms of the thread.
+The program's two calls, for the name and the nonce, are a quarter of that. The rest is spread over the WebSocket, JSON, the subscription and the collector, and no function of ours has a twentieth. So no shortcut on that thread makes a refusal several times cheaper.
