@@ -6,7 +6,7 @@
 import { availableParallelism } from "node:os";
 import { Body, type Block, type Draw, type Header, type Key } from "../core/codec/block.js";
 import type { Transaction, Witness } from "../core/codec/block.js";
-import { byteLength, encode, fromHex, toHex, tryDecode, u64 } from "../core/codec/scale.js";
+import { byteLength, EMPTY, encode, fromHex, toHex, tryDecode, u64 } from "../core/codec/scale.js";
 import { contextAfter, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Draft, Rejected, TracedCall, Valid, Verdict } from "../core/execution/execution.js";
 import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
@@ -35,9 +35,7 @@ export type Order = { parent: Header; slot: number; rank: number; author: Key; d
 export type Built = ReturnType<Jobs["drafted"]>;
 
 function validOf(sent: Omit<Exclude<Built, Rejected>, "header" | "count">): Valid {
-  const receipts = sent.receipts.map((it) => {
-    return { ...it, note: asBuffer(it.note), output: asBuffer(it.output) };
-  });
+  const receipts = sent.receipts ? asBuffer(sent.receipts) : EMPTY;
   return { ...sent, pages: unpacked(sent.pages), receipts };
 }
 

@@ -1,8 +1,9 @@
 /** Reading a request's fields (C1), and writing a result (C3). A bad field throws. */
 
 import type { Header } from "../core/codec/block.js";
-import { fromHex, toHex } from "../core/codec/scale.js";
+import { decode, fromHex, toHex, vec } from "../core/codec/scale.js";
 import type { TracedCall, Verdict } from "../core/execution/execution.js";
+import { Receipt } from "../core/execution/receipts.js";
 import { readSubstitutes } from "../core/execution/substitutes.js";
 
 export type Request = Record<string, unknown>;
@@ -33,7 +34,7 @@ export function result(header: Header, verdict: Verdict, calls?: TracedCall[]): 
     root: verdict.root,
     begin_fuel: verdict.beginUsed,
     end_fuel: verdict.endUsed,
-    receipts: verdict.receipts.map((receipt) => ({
+    receipts: decode(vec(Receipt), verdict.receipts).map((receipt) => ({
       outcome: receipt.outcome,
       admit_fuel: receipt.admitUsed,
       dispatch_fuel: receipt.dispatchUsed,

@@ -248,7 +248,7 @@ export class Jobs {
     return {
       ...rest,
       pages: this.handOver(pages),
-      receipts: this.setup.givesReceipts ? receipts : [],
+      receipts: this.setup.givesReceipts ? receipts : undefined,
     };
   }
 

@@ -23,7 +23,7 @@ import type { Steps } from "../steps.js";
 import { Edit, type Update } from "../trie/edit.js";
 import type { HeadStart } from "./head-start.js";
 import type { Recordings } from "./recordings.js";
-import { encodeReceipts, type Receipt } from "./receipts.js";
+import { Receipts } from "./receipts.js";
 
 export const MAX_TRANSACTION_BYTES = 278_528;
 const MAX_ADMISSION_BYTES = 256;
@@ -62,7 +62,8 @@ export interface Valid extends Update {
   endUsed: number;
   /** By its transactions. */
   fuelUsed: number;
-  receipts: Receipt[];
+  /** A `Vec<Receipt>`. */
+  receipts: Buffer;
 }
 
 /** A local fault is not here: it is thrown, and judges no block (X6). */
@@ -134,7 +135,7 @@ function rejected(rule: Rule, reason: string): Rejected {
 export class Execution {
   private readonly params;
   private readonly context: Buffer;
-  private readonly receipts: Receipt[] = [];
+  private readonly receipts = new Receipts();
   private beginUsed = 0;
   private inherent?: Transaction;
   private fuelUsed = 0;
@@ -289,7 +290,7 @@ export class Execution {
       this.context,
       encode(Authorship, this.setting),
       encode(u64, this.beginUsed),
-      encodeReceipts(this.receipts),
+      this.receipts.encoding,
       ...added,
     ]);
     const { endFuel } = this.params;
@@ -303,7 +304,8 @@ export class Execution {
 
   private *concluding(ending: Pick<Valid, "announcement" | "seed" | "endUsed">): Steps<Valid> {
     const { state, headStart } = this.setting;
-    const { beginUsed, fuelUsed, receipts } = this;
+    const { beginUsed, fuelUsed } = this;
+    const receipts = this.receipts.encoding;
     const corrected = headStart && (yield* headStart.correcting());
     const update = corrected ?? (yield* new Edit(state.parent).applying(state.changes));
     return { verdict: "valid", ...ending, ...update, beginUsed, fuelUsed, receipts };

@@ -1,29 +1,34 @@
 /** What a block's transactions came to, as `end` is told it (X4). */
 
 import { copyBytes } from "../bytes.js";
-import { compactLength, writeCompact } from "../codec/scale.js";
+import { bytes, compact, compactLength, EMPTY, joined, struct, u64, u8, writeCompact } from "../codec/scale.js";
+import type { Decoded } from "../codec/scale.js";
 
-export interface Receipt {
-  note: Buffer;
-  outcome: number;
-  output: Buffer;
-  admitUsed: number;
-  dispatchUsed: number;
-}
+export type Receipt = Decoded<typeof Receipt>;
+export const Receipt = struct({ note: bytes(), outcome: u8, output: bytes(), admitUsed: u64, dispatchUsed: u64 });
 
 const sizeOf = ({ length }: Buffer) => compactLength(length) + length;
 
-/** A `Vec<Receipt>`. Codecs would make a dozen buffers for each. */
-export function encodeReceipts(receipts: Receipt[]): Buffer {
-  const size = receipts.reduce((sum, it) => sum + sizeOf(it.note) + sizeOf(it.output) + 17, 0);
-  const out = Buffer.allocUnsafe(compactLength(receipts.length) + size);
-  let at = writeCompact(out, 0, receipts.length);
-  for (const { note, outcome, output, admitUsed, dispatchUsed } of receipts) {
-    at = writeBytes(out, at, note);
-    out[at++] = outcome;
-    at = writeU64(out, writeU64(out, writeBytes(out, at, output), admitUsed), dispatchUsed);
+/** It holds them encoded. The codec would make a dozen buffers for each, and the collector would copy three. */
+export class Receipts {
+  length = 0;
+  private out: Buffer = EMPTY;
+  private end = 0;
+
+  push({ note, outcome, output, admitUsed, dispatchUsed }: Receipt): void {
+    const end = this.end + sizeOf(note) + sizeOf(output) + 17;
+    if (end > this.out.length) this.out = Buffer.concat([this.out], 2 * end);
+    const { out } = this;
+    const at = writeBytes(out, this.end, note);
+    out[at] = outcome;
+    this.end = writeU64(out, writeU64(out, writeBytes(out, at + 1, output), admitUsed), dispatchUsed);
+    this.length++;
   }
-  return out;
+
+  /** A `Vec<Receipt>`. */
+  get encoding(): Buffer {
+    return joined([compact.write(this.length), this.out.subarray(0, this.end)]);
+  }
 }
 
 function writeBytes(out: Buffer, at: number, bytes: Buffer): number {

@@ -25,8 +25,8 @@ export class Overlay {
   readonly parent: Trie;
   /** The cells of keys that the parent lacks. The others are in their nodes. */
   private readonly newcomers = new Map<Binary, Cell>();
-  /** With how many nodes each write was the first to touch. */
-  private readonly journal: { cell: Cell; before: Cell["value"]; touched: number }[] = [];
+  /** For each write: its cell, what that held before, and how many nodes it was the first to touch. */
+  private readonly journal = { cells: [] as Cell[], befores: [] as Cell["value"][], touches: [] as number[] };
   /** The newcomers that are set, in order, once a program has often asked for a next key. */
   private present?: btree.default<Buffer>;
   private searchedKeys = 0;
@@ -64,27 +64,31 @@ export class Overlay {
     for (let node = cell.last; node && !node.isTouched; node = node.above, touched++) {
       node.isTouched = true;
     }
-    this.journal.push({ cell, before: cell.value, touched });
+    const { cells, befores, touches } = this.journal;
+    cells.push(cell);
+    befores.push(cell.value);
+    touches.push(touched);
     this.change(cell, value);
   }
 
   /** The cells that have been written, in the order of their first writes. */
   get changes(): Cell[] {
-    const firsts = this.journal.filter(({ before }) => before === undefined);
-    return firsts.map(({ cell }) => cell);
+    const { cells, befores } = this.journal;
+    return cells.filter((_, index) => befores[index] === undefined);
   }
 
   checkpoint(): number {
-    return this.journal.length;
+    return this.journal.cells.length;
   }
 
   undoTo(checkpoint: number): void {
-    while (this.journal.length > checkpoint) {
-      const { cell, before, touched } = this.journal.pop()!;
-      for (let node = cell.last, left = touched; left > 0; node = node!.above, left--) {
+    const { cells, befores, touches } = this.journal;
+    while (cells.length > checkpoint) {
+      const cell = cells.pop()!;
+      for (let node = cell.last, left = touches.pop()!; left > 0; node = node!.above, left--) {
         node!.isTouched = false;
       }
-      this.change(cell, before);
+      this.change(cell, befores.pop());
     }
   }
 
