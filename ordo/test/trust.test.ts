@@ -15,6 +15,7 @@ import { compact, decode, toHex } from "../src/core/codec/scale.js";
 import { PRECOMMIT, voteMessage } from "../src/core/codec/votes.js";
 import type { Duty } from "../src/core/consensus/consensus.js";
 import { ValidatorSet } from "../src/core/consensus/set.js";
+import { Slots } from "../src/core/consensus/slots.js";
 import { StuckWarning } from "../src/network/stuck.js";
 import { Executor } from "../src/node/executor.js";
 import type { Node } from "../src/node/node.js";
@@ -332,7 +333,7 @@ test("an author more than 1,024 blocks above F takes no transactions", async () 
     const head = { header: { number } };
     const node = {
       tree: { head, finalized: { header: { number: 5 } } },
-      consensus: { slot: 1, slots: { T: 1000, U: 6000, blockMillis: 1000, inSlots: Number } },
+      consensus: { slot: 1, clock: { millisIntoSlot: 0 }, slots: new Slots(FULL_PRESET) },
       store: { params: { maxTransactions: 7 } },
       pool: { select: (most: number) => (offered.push(most), { next: () => [] }) },
       now: () => 0,
