@@ -11,6 +11,7 @@ import { heirOf } from "../src/pool/kept.js";
 import { exportAccepted, importAccepted } from "../src/pool/moving.js";
 import { LIFETIME_BLOCKS, NO_PLACE } from "../src/pool/rooms.js";
 import { Random } from "./random.js";
+import { setClock } from "./set-clock.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until, type TestNode } from "./testnet.js";
 import { imported, newPool, run, transaction } from "./toy-pool.js";
@@ -348,7 +349,7 @@ test("no address fills the table, or has the disk written to without bound", (co
   const taken = (origin: string) => run(origin, 16, 100).filter((it) => !accept(it, origin)).length;
   assert.deepEqual([..."abc"].map(taken), [50, 25, 12]);
 
-  context.mock.method(performance, "now", () => 0);
+  setClock(context, () => 0);
   const roomy = newPool(2 ** 20, undefined, 2 ** 20);
   const large = run("a", 0, 100).map((text) => text.padEnd(2 ** 18));
   assert.equal(large.filter((text) => !roomy.accept(text)).length, 65);

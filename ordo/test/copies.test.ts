@@ -15,6 +15,7 @@ import type { Peers } from "../src/network/peers.js";
 import { Seeking } from "../src/network/seeking.js";
 import type { Node } from "../src/node/node.js";
 import type { Json } from "./process.js";
+import { setClock } from "./set-clock.js";
 import { dialler } from "./stranger.js";
 import { member, Testnet, until } from "./testnet.js";
 import { newPool, transaction } from "./toy-pool.js";
@@ -94,7 +95,7 @@ function newNode(ownKeys = "", places?: number) {
 /** Gives a way to let time pass. */
 function holdTime(context: TestContext, seeking: Seeking) {
   let now = 0;
-  context.mock.method(performance, "now", () => now);
+  setClock(context, () => now);
   context.mock.timers.enable({ apis: ["setTimeout"] });
   return async (millis: number) => {
     now += millis;
@@ -408,7 +409,7 @@ test("a Kept that cannot be noted answers no client, also none that sends again"
 test("a peer's flood of large transactions leaves its small ones their copies", async (context) => {
   // At 0, every job would first rest for as long as the earlier tests took.
   const now = Math.ceil(performance.now());
-  context.mock.method(performance, "now", () => now);
+  setClock(context, () => now);
   const { peer, heard, asks } = newNode("", 2 ** 18).join("member");
   const large = (sender: number) => `${sender} 0 0 0 `.padEnd(2 ** 18, "x");
   for (let sender = 0; sender < 66; sender++) {

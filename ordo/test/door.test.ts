@@ -10,14 +10,18 @@ import { hashOf } from "../src/core/crypto.js";
 import type { Node } from "../src/node/node.js";
 import { Door } from "../src/pool/door.js";
 import type { Json } from "./process.js";
+import { setClock } from "./set-clock.js";
 import { Testnet } from "./testnet.js";
 import { newPool, run, transaction } from "./toy-pool.js";
 
 const FAST = { genesisMillis: 0, slotMillis: 500, ranks: 3, timings: { gossipMillis: 500 } };
 
+/** It never goes back, or the pool's share of the thread would rest until it had caught up. */
+let millis = 0;
+
 function start(context: TestContext) {
-  let millis = 1e6;
-  context.mock.method(performance, "now", () => millis);
+  millis += 1e6;
+  setClock(context, () => millis);
   const toy = newPool(32_768, new Map(), 100_000);
   const { accepted, consensus, node } = toy;
   const slots = (consensus.slots = new Slots(FAST as Params));

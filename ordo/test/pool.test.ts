@@ -9,6 +9,7 @@ import { Arrivals } from "../src/pool/arrivals.js";
 import { Weakest } from "../src/pool/weakest.js";
 import { transfer } from "./program.js";
 import { Random } from "./random.js";
+import { setClock } from "./set-clock.js";
 import { member, until } from "./testnet.js";
 import { candidates, newPool, run, transaction } from "./toy-pool.js";
 
@@ -175,7 +176,7 @@ test("an author that runs out of time still has last places", async (context) =>
   const { pool, submit } = newPool(1000);
   submit(...run("a", 0, 200, TRANSFER), `put 0 ${PUT}`);
   let millis = 0;
-  context.mock.method(performance, "now", () => millis);
+  setClock(context, () => millis);
   /** As the executing thread does, if each takes a millisecond. */
   function fill(senders: number[], spanMillis: number) {
     const untilMillis = millis + spanMillis;
@@ -338,7 +339,7 @@ test("a higher tip waits behind no flood, even one from its own origin", async (
 test("a transaction that one origin buries in junk is checked in the turn of another that has it", async (context) => {
   const { pool, ready, validated } = newPool();
   let millis = performance.now();
-  context.mock.method(performance, "now", () => (millis += 2));
+  setClock(context, () => (millis += 2));
   for (const text of [...run("a", 1, 50), "b 0"]) {
     pool.arrivals.add(hashOf(transaction(text)), transaction(text), "liar");
   }
@@ -352,7 +353,7 @@ test("a flood from one origin takes neither another's room nor its turn", async 
   const { pool, ready, move, validated } = newPool();
   await move({ a: 999 }, [], []);
   let millis = performance.now();
-  context.mock.method(performance, "now", () => (millis += 2));
+  setClock(context, () => (millis += 2));
   const add = (text: string) =>
     pool.arrivals.add(hashOf(transaction(text)), transaction(text), text[0]);
   assert.deepEqual([run("a", 0, 200).filter(add).length, add("b 0")], [100, true]);

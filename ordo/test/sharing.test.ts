@@ -18,6 +18,7 @@ import { RpcServer } from "../src/rpc/server.js";
 import { Waits } from "../src/rpc/waits.js";
 import { SHARES } from "../src/steps.js";
 import type { Json } from "./process.js";
+import { setClock } from "./set-clock.js";
 import { until } from "./testnet.js";
 
 const CALL_MILLIS = 1;
@@ -29,7 +30,7 @@ async function serving(
   call: object = { method: "system_health" },
 ) {
   let calls = 0;
-  context.mock.method(performance, "now", () => calls * CALL_MILLIS);
+  setClock(context, () => calls * CALL_MILLIS);
   context.mock.method(SHARES.clients, "charge", () => {});
   const data = fs.mkdtempSync(join(tmpdir(), "ordo-sharing-"));
   const anyPort = { host: "127.0.0.1", port: 0 };

@@ -69,6 +69,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/\/scenario\/ShortFormsTest/, { cores: 4, seconds: 100, isSplit: true }],
 
   [/^static checks|^runtime\/|^kestrel\/engine\/|^lab\/.*\/sim\//, { isPatient: true }],
+  [/^ordo\/test\/(plants|vectors)\./, { isPatient: true }],
   [/^checks\/history\/(doctored|model)\./, { isPatient: true }],
 ];
 
