@@ -29,6 +29,7 @@ enum Fault {
   OUTAGES,
   ELECTIONS,
   KEY_CHANGES,
+  TREES,
 
   // These give a role to at most f members.
   DEATHS,
