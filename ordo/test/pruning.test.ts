@@ -18,11 +18,6 @@ import { Thread } from "../src/threads/thread.js";
 import { Random } from "./random.js";
 import { member, Testnet } from "./testnet.js";
 
-function editing({ root, address, entries }: Trie, writes: Writes) {
-  const base = new Trie(root, address, entries, true);
-  return new Edit(base).applying(cellsOf(base, writes));
-}
-
 const KEPT_BLOCKS = 8;
 
 /** A store whose blocks make random writes, with keys that often split and merge its branches. */
@@ -59,7 +54,7 @@ async function start(context: TestContext, seed: number) {
       writes.set(`ee${key.join("")}`, random.below(3) > 0 ? value : null);
     }
     const { root: stateRoot } = finish(
-      editing(scene.store.state(parent), writes),
+      new Edit(scene.store.state(parent)).applying(cellsOf(scene.store.state(parent), writes)),
     );
     const place = { parentHash: parent.hash, number: parent.number + 1, slot: ++slot, rank: 0 };
     const header = sealHeader(
@@ -74,7 +69,7 @@ async function start(context: TestContext, seed: number) {
   function putState(header: Header): void {
     const { parent, writes } = blocks.get(header)!;
     const update = finish(
-      editing(scene.store.state(parent), writes),
+      new Edit(scene.store.state(parent)).applying(cellsOf(scene.store.state(parent), writes)),
     );
     scene.store.putValid({ header, body: [] }, update);
   }

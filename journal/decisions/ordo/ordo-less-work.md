@@ -33,6 +33,7 @@ The floors are estimates, from the earlier pages.
 | **An author has a deadline** | See below |
 | **V8 inlines as it likes, and keeps its code** | It had compiled the authoring loop again at each turn. The limit on inlining had been set for cold starts |
 | **A rehearsal's accesses are three lists** | The collector copied an object for each |
+| **Accepted payments go to their files together** | Two system calls for each were a tenth of taking it, by a profile. This and fewer look-ups in the pool were not timed |
 | **sr25519 is loaded at need** | Its loader took 270 ms and 18 MB in each of four threads |
 
 ### Each one's gain
@@ -46,6 +47,7 @@ One thread executed the same 58 blocks of the benchmark's mix, with signatures k
 | And the host functions, with a walk that has one generator | 21.5, 20.6 | 66.6, 66.2 | 108, 103 |
 | Full inlining, against 23.2, 68.3 and 110 in its own run | 21.8 | 61.8 | 102 |
 | Three lists, with a rehearsal, against 27.6, 27.5 and 84, 82 in its own run | | 26.8, 26.0 | 81, 78 |
+| Receipts kept encoded, and the overlay's journal as lists, against 70.6, 59.6 and 88, 74 in their own runs | | 68.9, 56.8 | 86, 70 |
 
 One thread cannot show what sharing gains, or compaction. Those show in the whole node. Six builds ran side by side on the quiet machine, three times, with three cores each, at 4,000 a second and blocks of 1,600. Its cores waited 17, 9 and 19 s for the host.
 
@@ -75,6 +77,7 @@ In the first run above, which was short of CPU, the old build missed 2 turns of 
 
 - **BLAKE2b as WebAssembly** (`4b1f10f90`). We took the call into libsodium for most of a hash, and it is a quarter of a microsecond. Ours took 340 ns against 420 for 80 bytes, and 1,600 against 1,440 for a full branch.
 - **We expected the shared cache to halve the waits for memory** in one thread, since it has two levels of pointers fewer. Copying each entry out takes that back.
+- **Editing the trie a subtree at a time** (`a769da117`), so that the copies of nodes die young. They were a third of what the collector copied, yet a plain import took 70.6 and 59.6 µs against 68.1 and 58.5. Sorting the cells visits every node once more.
 - **A young generation of 64 MB** gains 5% on one thread. Allocating through memory that is never in the cache takes back most of what the collector saves.
 - **We took the rehearsal for a luxury** that a starved node should drop. It adds 14 µs to a payment's work, and takes 26 off the import. So it stays.
 - **Batches of payers' signatures** were counted and not built. A batch needs about 1,200 products for each, against libsodium's 3,100. But a product in V8's WebAssembly is 540 instructions, or about 250 in two lanes, against 150. That would save a third of a signature, or 4% of the node, for much more arithmetic of our own.
@@ -84,7 +87,7 @@ In the first run above, which was short of CPU, the old build missed 2 turns of 
 
 The node takes about 445 µs for each payment, three times the floor, and no part has over a quarter.
 
-- **An import makes 8.7 kB of objects for a payment,** and about 3 live until the block ends. The collector and the waits for those objects are about 30% of it. Nodes and cells in typed arrays would remove that, but the reference would no longer read as the spec does.
+- **An import makes about 8 kB of objects for a payment,** and a third of that lives until the block ends. The collector and the waits for those objects are about 30% of it. Nodes and cells in typed arrays would remove that, but the reference would no longer read as the spec does.
 - **Signatures are a fifth** of the node, and only native code is quicker.
 - **The node's thread** spends most on offers and votes, each of which comes from several peers.
 - **The reference has 9,261 lines,** of which 7,186 are not blank or comment. About 850 are only for speed: `curve/`, the checking threads, recordings and the head start.

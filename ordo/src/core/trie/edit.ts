@@ -11,14 +11,12 @@ import { store, type Edited } from "./store.js";
 import { EMPTY_ROOT, emptyTrie, entriesInMemory, Trie } from "./trie.js";
 
 const NODES_PER_STEP = 64;
-const LEVELS_IN_SUBTREE = 2;
 
 /** The last write to each key, with null for a clear. */
 export type Writes = Map<Nibbles, Buffer | null>;
 
-/** For `applying`, on that state. Cells must share the nodes that their paths do. */
+/** For `applying`, on that state. */
 export function cellOf(base: Trie, key: Buffer, value: Buffer | null): Cell {
-  if (base.top && !base.remembers) throw new Error("only a trie that remembers can be edited");
   const last = base.lastOnPath(key);
   return { key, last, isOld: !!last?.holds(key), value };
 }
@@ -36,45 +34,41 @@ export interface Update {
 
 export class Edit {
   private readonly pages: PageWriter;
+  private top: Edited | undefined;
   private visits = 0;
 
   constructor(private readonly base: Trie) {
     this.pages = new PageWriter(base.entries);
+    this.top = base.top && copy(base.top);
   }
 
   /** No two cells have the same key. */
   *applying(cells: Cell[]): Steps<Update> {
-    const { subtrees, rest } = bySubtree(cells);
-    const opened = this.base.top && copy(this.base.top);
-    for (const [node, below] of subtrees) {
-      const subtree = yield* this.writing(copy(node), node.depth, below);
-      if (subtree) subtree.isSettled = true;
-      const [{ key }] = below;
-      setChild(opening(opened!, 1, node.above!, key), nibbleAt(key, node.keyAt - 1), subtree);
+    // Every path is opened before any is split.
+    const newcomers: [Cell, Edited | undefined][] = [];
+    for (const cell of cells) {
+      const { key, last, isOld, value } = cell;
+      if (isOld) this.opened(last!, key).value = value ?? undefined;
+      else if (value) newcomers.push([cell, last && this.opened(last, key)]);
+    }
+    for (const [{ key, last, value }, node] of newcomers) {
+      this.top ??= edited(key, 0, 2 * key.length);
+      insert(node ?? this.top, key, last?.keyAt ?? 0, value!);
       if (++this.visits % NODES_PER_STEP === 0) yield;
     }
-    const top = yield* this.writing(opened, 1, rest);
+    const top = this.top && (yield* this.settling(this.top));
     if (top) store(top, this.pages, true);
     const root = top ? hashOf(top.encoding.subarray(top.start, top.end)) : EMPTY_ROOT;
     const address = top?.address ?? NO_ADDRESS;
     return { root, address, baseAddress: this.base.address, pages: this.pages.close() };
   }
 
-  /** For cells at or below the copy of a node of that depth. Gives what takes its place. */
-  private *writing(top: Edited | undefined, depth: number, cells: Cell[]): Steps<Edited | undefined> {
-    // Every path is opened before any is split.
-    const newcomers: [Cell, Edited | undefined][] = [];
-    for (const cell of cells) {
-      const { key, last, isOld, value } = cell;
-      if (isOld) opening(top!, depth, last!, key).value = value ?? undefined;
-      else if (value) newcomers.push([cell, last && opening(top!, depth, last, key)]);
-    }
-    for (const [{ key, last, value }, node] of newcomers) {
-      top ??= edited(key, 0, 2 * key.length);
-      insert(node ?? top, key, last?.keyAt ?? 0, value!);
-      if (++this.visits % NODES_PER_STEP === 0) yield;
-    }
-    return top && (yield* this.settling(top));
+  /** The copy of a node on the path to that key. */
+  private opened(node: Node, key: Buffer): Edited {
+    if (!node.above) return this.top!;
+    const above = this.opened(node.above, key);
+    const nibble = nibbleAt(key, node.keyAt - 1);
+    return above.children?.[nibble] ?? setChild(above, nibble, copy(node))!;
   }
 
   /**
@@ -88,8 +82,8 @@ export class Edit {
     for (;;) {
       const last = path[path.length - 1];
       if (last.rest > 0) {
-        const child = last.node.children![lowestBit(last.rest)];
-        if (child && !child.isSettled && (child.bitmap || !child.value)) path.push({ node: child, rest: child.changed });
+        const child = last.node.children![lowestBit(last.rest)]!;
+        if (child.bitmap || !child.value) path.push({ node: child, rest: child.changed });
         else last.rest &= last.rest - 1;
         continue;
       }
@@ -127,32 +121,6 @@ export class Edit {
   }
 }
 
-/**
- * The copies of one subtree at a time are made and stored, so that they are gone before the collector comes.
- * Any depth gives the same state. One a little above most cells leaves few nodes to the rest.
- */
-function bySubtree(cells: Cell[]) {
-  const depths = cells.reduce((sum, { last }) => sum + (last?.depth ?? 0), 0);
-  const depth = Math.max(Math.round(depths / cells.length) - LEVELS_IN_SUBTREE, 2);
-  const subtrees = new Map<Node, Cell[]>();
-  const rest: Cell[] = [];
-  for (const cell of cells) {
-    let node = cell.last;
-    while (node && node.depth > depth) node = node.above;
-    if (node?.depth !== depth) rest.push(cell);
-    else if (!subtrees.get(node)?.push(cell)) subtrees.set(node, [cell]);
-  }
-  return { subtrees, rest };
-}
-
-/** The copy of a node on the path to that key, below the copy `top` of the one at that depth. */
-function opening(top: Edited, depth: number, node: Node, key: Buffer): Edited {
-  if (node.depth === depth) return top;
-  const above = opening(top, depth, node.above!, key);
-  const nibble = nibbleAt(key, node.keyAt - 1);
-  return above.children?.[nibble] ?? setChild(above, nibble, copy(node))!;
-}
-
 function edited(source: Buffer, partialAt: number, partialLength: number, base?: Node): Edited {
   return {
     source,
@@ -163,7 +131,6 @@ function edited(source: Buffer, partialAt: number, partialLength: number, base?:
     children: undefined,
     changed: 0,
     base,
-    isSettled: false,
     encoding: EMPTY,
     start: 0,
     end: 0,

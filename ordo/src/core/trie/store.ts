@@ -31,8 +31,6 @@ export interface Edited {
   /** The nibbles of those, and of the children that have gone. */
   changed: number;
   base: Node | undefined;
-  /** All below it is stored. */
-  isSettled: boolean;
   /** These are set once it is stored. With no address, it is written in its parent (T3). */
   encoding: Buffer;
   start: number;

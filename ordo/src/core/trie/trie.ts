@@ -41,7 +41,7 @@ export class Trie {
     readonly address: Address,
     readonly entries: Entries,
     /** It keeps each node that it has read, which suits one block's work and no more. */
-    readonly remembers = false,
+    private readonly remembers = false,
   ) {
     const hash = toBinary(fromHex(root));
     if (root === EMPTY_ROOT) return;
