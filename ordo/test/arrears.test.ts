@@ -24,9 +24,9 @@ const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);
 const BACKED = { isBacked: true } as TreeBlock;
 
 /** A member that has just started, with one peer that is central. */
-function start() {
+function start(wallMillis = 2 ** 42) {
   const signer = new Signer(member(0), Object.assign(new SigningLog(keys[0]), { trusted: true }));
-  const begun = { wallMillis: 2 ** 42, challenge: ZERO_CHALLENGE, isLaunch: false };
+  const begun = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
   const consensus = new Consensus(genesis, emptyChain(genesis), [signer], begun);
   const emitter = <T>(fields: T) => Object.assign(new EventEmitter(), fields);
   const node = emitter({ consensus, relays: true, accepted: emitter({ table: { byHash: [] } }) });
@@ -59,6 +59,14 @@ test("it rests once a block far ahead is decided, though it has no body to impor
   assert.deepEqual([pass(4, BACKED).relays, pass(4, BACKED).relays], [false, false]);
   consensus.tree.provenNumber = 0;
   assert.deepEqual([pass(0).relays, pass(1).relays, pass(1).relays], [false, false, true]);
+});
+
+test("it stops resting at once, if its head is of the last 2U", () => {
+  const { consensus, pass } = start(FULL_PRESET.genesisMillis + 2 * FULL_PRESET.slotMillis);
+  consensus.tree.provenNumber = 3;
+  assert.equal(pass(0).relays, false);
+  consensus.tree.provenNumber = 0;
+  assert.equal(pass(0).relays, true);
 });
 
 test("a decided block that nobody has makes it rest for 5U, and only once", () => {

@@ -42,7 +42,9 @@ export class Arrears {
     const decided = Math.max(tree.provenNumber, ...consensus.marked.map((it) => it.header.number));
     const behind = decided - tree.head.header.number;
     if (behind <= slots.inSlots(BEHIND_UNITS)) {
-      this.untilMillis = Math.min(this.untilMillis, now + LINGER_UNITS * slots.U);
+      // Above so recent a head, no block can be far enough to bring the rest back.
+      const isRecent = consensus.slot - tree.head.header.slot <= slots.inSlots(BEHIND_UNITS);
+      this.untilMillis = Math.min(this.untilMillis, now + (isRecent ? 0 : LINGER_UNITS * slots.U));
     } else if (importing?.isBacked || decided > this.highestDecided) {
       this.untilMillis = now + IDLE_UNITS * slots.U;
     }

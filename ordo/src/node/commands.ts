@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { readGenesis } from "../chain/genesis.js";
 import { Pruning } from "../chain/pruning.js";
+import { orDropped } from "../chain/states.js";
 import { ChainStore } from "../chain/store.js";
 import { describeSubstitute } from "../core/execution/substitutes.js";
 import type { Hash, Header } from "../core/codec/block.js";
@@ -125,8 +126,8 @@ export async function run(config: Config): Promise<void> {
   await copyIdentity(config, identity);
   const keepers = await KeeperList.open(config, store.genesis.hash, accepted, identity.secret);
   const node = new Node(config, store, signing, rounds, accepted, keepers);
-  // So that no first block waits for it.
-  node.chain.executing.start();
+  // So that no first block waits for the thread, or for its program to be compiled.
+  void node.chain.rehearse(node.tree.head.header, []).catch(orDropped);
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
   if (config.signer) node.pairing = new Pairing(node, identity);
