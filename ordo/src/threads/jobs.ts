@@ -152,7 +152,7 @@ export class Jobs {
   end(rank: number) {
     const open = this.open!;
     this.open = undefined;
-    const timed = open.setting.headStart ? 0 : open.body!.length;
+    const timed = open.setting.headStart ? 0 : (open.body?.length ?? 0);
     return this.drafted(this.timingEnd(open.building(rank, []), timed));
   }
 
