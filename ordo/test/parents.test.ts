@@ -194,13 +194,13 @@ test("it is fed only by parents that send in time, and drops one that is late no
     [peers.isFed, isFedAfter(0n, quickly), isFedAfter(samples, quickly)],
     [false, false, true],
   );
-  const rounds = [
-    isFedAfter(0n),
-    isFedAfter(0n, { shownToIt: samples }),
-    isFedAfter(0n),
-    isFedAfter(samples),
-  ];
-  assert.deepEqual([rounds, shares()[0]], [[false, true, false, true], 2]);
+  const excused = { shownToIt: samples };
+  const rounds = [isFedAfter(0n, excused), isFedAfter(0n), isFedAfter(0n, excused)];
+  assert.deepEqual(rounds, [true, false, false]);
+  assert.deepEqual(
+    [samples, 0n, samples].map((sent) => isFedAfter(sent)),
+    [true, false, true],
+  );
   assert.deepEqual([isFedAfter(0n), shares()[0]], [false, 0]);
 });
 

@@ -26,8 +26,8 @@ const [MAX_TARGETS, MAX_JUDGED] = [64, 256];
 type Sample = { ballot: Ballot; members: bigint };
 
 interface Record {
-  /** For each target: the votes that it has sent, and its last bitmap. */
-  readonly shown: Map<string, { round: number; sent: bigint; have: Buffer }>;
+  /** For each target: the votes that it has sent. */
+  readonly shown: Map<string, { round: number; sent: bigint }>;
   /** Those that have yet to be counted, since the node does not hold them. */
   judged: (Sample & { late: bigint })[];
   /** Since the node's position last moved. */
@@ -76,13 +76,13 @@ export class Samples {
 
   private takeVotes(peer: Peer, message: Message<"votes">): void {
     const { set, slots } = this.node.consensus;
-    const { round, kind, have, included, signatures } = message;
+    const { round, kind, included, signatures } = message;
     if (this.records.size === 0 || !this.isInHand(message)) return;
     const shown = this.records.get(peer)?.shown;
     if (shown) {
       const name = nameOf(message);
       const sent = (shown.get(name)?.sent ?? 0n) | fromBitmaps(included, included, set.keys.length);
-      if (shown.has(name) || shown.size < MAX_TARGETS) shown.set(name, { round, sent, have });
+      if (shown.has(name) || shown.size < MAX_TARGETS) shown.set(name, { round, sent });
       return;
     }
     if (kind !== PREVOTE || signatures.length === 0) return;
@@ -118,10 +118,11 @@ export class Samples {
     this.transactions.isFair &&= this.peers.isFed && !!this.first?.isWantedWhole;
   }
 
-  private judge({ ballot, members }: Sample): void {
+  private judge(sample: Sample): void {
+    const { ballot } = sample;
     for (const [peer, { judged }] of this.isInHand(ballot) ? this.records : []) {
-      if (judged.length < MAX_JUDGED)
-        judged.push({ ballot, members, late: this.unsent(peer, { ballot, members }) });
+      const { timely, late } = this.split(peer, sample);
+      if (judged.length < MAX_JUDGED) judged.push({ ballot, members: timely | late, late });
     }
   }
 
@@ -131,20 +132,18 @@ export class Samples {
     this.waiting = this.waiting.filter(({ ballot }) => this.isInHand(ballot));
     for (const [peer, { judged }] of this.records) {
       for (const sample of passed)
-        if (!this.unsent(peer, sample)) judged.push({ ...sample, late: 0n });
+        if (this.split(peer, sample).timely) judged.push({ ...sample, late: 0n });
     }
   }
 
-  /** None if it has sent t like them. It need not send what this node has shown it. */
-  private unsent(peer: Peer, { ballot, members }: Sample): bigint {
-    const { set } = this.node.consensus;
+  /** With t like them, it need send no more. What this node has shown it counts neither way. */
+  private split(peer: Peer, { ballot, members }: Sample): { timely: bigint; late: bigint } {
+    const { t } = this.node.consensus.set;
     const name = nameOf(ballot);
-    const last = this.records.get(peer)!.shown.get(name);
-    if (!last) return members;
-    let { sent } = last;
-    const shownToIt = peer.knownVotes.get(name)?.shown ?? 0n;
-    peer.heed(() => (sent |= shownToIt & fromBitmaps(last.have, last.have, set.keys.length)));
-    return members & ~sent && countOf(sent) < set.t ? members & ~sent : 0n;
+    const sent = this.records.get(peer)!.shown.get(name)?.sent ?? 0n;
+    if (!(members & ~sent) || countOf(sent) >= t) return { timely: members, late: 0n };
+    const excused = sent | (peer.knownVotes.get(name)?.shown ?? 0n);
+    return { timely: members & sent, late: countOf(excused) >= t ? 0n : members & ~excused };
   }
 
   private countHeld(record: Record): void {
