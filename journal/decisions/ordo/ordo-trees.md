@@ -43,9 +43,21 @@ And each pass of sync read the disk for every peer whose Status was a block old,
 | 100 | 0.83; 0.35 | 0.64; 0.27 |
 | 1,000 | 1.21; 0.42 | 0.99; 0.33 |
 
+## On 600 machines
+
+In one run of `many/limits.toml` at `ec684f29`, the logs of the 390 Ordos gave this. It was before a parent had to be timely.
+
+| Offered a second | 1,000 | 2,000 | 4,000 | Just after the burst of 8,000 |
+|---|---|---|---|---|
+| With a first parent | 379, 383 | 380, 369, 371 | 223, 321 | 123 |
+| With both | 326, 339 | 339, 296, 307 | 115, 223 | 29 |
+
+Each figure is of one moment. From 4,000, most losses were of hubs that ceased to give their share. Of the 1,017 drops for lateness, 79% came within 1.5 s of another Ordo's dropping the same parent, and 8% were of both parents at once.
+So we take the lateness to be mostly the parents', and not the leaf's own reading.
+
 ## What stands in the way
 
 At 100 a second, a profile gave the node's thread 42% of the process, the thread that checks votes 24%, and the wire's 15%. No function had 5% of the node's thread.
 
-- **Checking 3,000 votes a second** is the largest part that trees do not touch. A third come after the quorum, and B8's `heard` needs some of those.
+- **Checking 3,000 votes a second** is the largest part that trees do not touch. A third come after the quorum, and B8's `heard` needs about half of those. Passing over the rest would save a twentieth of the process by our count, and needs a change to F2. It was not built.
 - **The rest is mostly waking.** About 450 messages still come in a second, and each passes through two threads, or three. The second parent sends every vote again.

@@ -38,7 +38,7 @@ export class Parents {
       if (timer <= this.node.consensus.clock.timer) this.shunnedToTimer.delete(origin);
     for (const peer of this.asked) {
       if (isUsed) this.check(peer);
-      else this.drop(peer, "the mesh will do", 0);
+      else this.drop(peer, "this node uses no trees now", 0);
     }
     if (!isUsed) return;
     for (const share of [ALL, VOTES])
