@@ -21,13 +21,13 @@ The first tier copies the state of every local and operand at each branch, for a
 The checker kept an object and a view for each instruction, and the meter built arrays of numbers. Now the checker keeps nothing, and the meter reads one function at a time and writes bytes.
 A program is metered only when it is first called, since the node's own thread often wants only its exports.
 
-| Module | Checking, ms | Metering | V8, all functions | Greatest memory, MB |
-|---|---|---|---|---|
-| 4 MiB of blocks, loads and stores | 323 | 1,709 | 398 | 228 |
-| 4 MiB of `unreachable` | 109 | 3,265 | 296 | 237 |
-| 4 MiB of fills, with 1,024 locals | 172 | 1,152 | 795 | 168 |
-| 16,384 small functions | 222 | 715 | 130 | 112 |
-| Loops, at the greatest weight | 77 | 339 | 797 | 516 |
+| Module | Checking, ms | Metering | The same, with an object for each instruction | V8, all functions | Greatest memory, MB |
+|---|---|---|---|---|---|
+| 4 MiB of blocks, loads and stores | 193 | 477 | 1,709 | 382 | 216 |
+| 4 MiB of `unreachable` | 126 | 1,026 | 3,265 | 295 | 148 |
+| 4 MiB of fills, with 1,024 locals | 204 | 630 | 1,152 | 758 | 142 |
+| 16,384 small functions | 210 | 519 | 715 | 136 | 106 |
+| Loops, at the greatest weight | 56 | 203 | 339 | 762 | 442 |
 
 Once warm, checking takes 6 to 40 ns a byte, against H9's 50 fuel. A list of the locals' types made a module of 9 kB cost 42 ms, so they are now filled into one shared array.
 
@@ -40,4 +40,4 @@ Once warm, checking takes 6 to 40 ns a byte, against H9's 50 fuel. A list of the
 The optimizer is not linear even within the weights. With 1,024 locals set between 4,000 branches it took 24 s and 790 MB, and a function of 26,000 loops took over 40 s.
 It runs in the background, only for a function that is hot, and changes no result. We know of no way to turn it off for one function. Like [the loop of cache misses](ordo-costs.md#what-was-not), only the council can bring such a program.
 
-Each thread meters a program for itself, at its first call, and none does so ahead for `:code:next`. So the block that enacts 4 MiB takes Ordo about 2 s longer.
+Each thread meters a program for itself, at its first call, and none does so ahead for `:code:next`. With the slower meter, the block that enacted 4 MiB took 1.2 s to import in a mixed network, and one author lost its slot. That was not timed again.

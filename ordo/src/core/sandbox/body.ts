@@ -14,16 +14,6 @@ interface Module {
   tableSize: number | undefined;
 }
 
-export interface Instruction {
-  opcode: number;
-  /** Its bytes, with its immediates, are those from `start` to `end`. */
-  source: Buffer;
-  start: number;
-  end: number;
-  /** Without what depends on an operand. */
-  fuel: number;
-}
-
 export interface FunctionBody {
   code: Buffer;
   type: FunctionType;
@@ -70,7 +60,8 @@ defineAccesses(0x37, functionType([I32, I64]), 3);
 defineAccesses(0x3a, functionType([I32, I32]), 0, 1);
 defineAccesses(0x3c, functionType([I32, I64]), 0, 1, 2);
 
-const FUEL = Array.from(PLAIN, (plain) => plain?.fuel ?? 1);
+/** By opcode, without what depends on an operand. */
+export const FUEL = Array.from(PLAIN, (plain) => plain?.fuel ?? 1);
 for (const opcode of [Op.Block, Op.Loop, Op.Else, Op.End]) FUEL[opcode] = 0;
 FUEL[Op.CallIndirect] = 10;
 FUEL[Op.Bulk] = 30;
@@ -96,13 +87,18 @@ export function checkBody(code: Buffer, type: FunctionType, module: Module): Fun
   return new Checker(code, type, module).readAll();
 }
 
-export function instructionsOf({ code, type }: FunctionBody, module: Module): Instruction[] {
-  const instructions: Instruction[] = [];
-  new Checker(code, type, module).readAll(instructions);
-  return instructions;
+/** Where each instruction begins, and then where the last ends. Objects for them took thrice as long. */
+export function startsIn({ code, type }: FunctionBody, module: Module): Uint32Array {
+  const starts = new Uint32Array(code.length + 1);
+  const checker = new Checker(code, type, module);
+  checker.readAll(starts);
+  starts[checker.count] = code.length;
+  return starts.subarray(0, checker.count + 1);
 }
 
 class Checker {
+  /** Of the instructions whose starts it has noted. */
+  count = 0;
   private readonly reader: WasmReader;
   private locals: number;
   /** Outermost first, which is the function's own. */
@@ -129,16 +125,15 @@ class Checker {
     }
   }
 
-  readAll(instructions?: Instruction[]): FunctionBody {
+  readAll(starts?: Uint32Array): FunctionBody {
     const { reader, type, locals } = this;
     const { source } = reader;
     this.enter(Op.Block, type.results[0] ?? NO_RESULT);
     while (this.frames.length > 0) {
-      const start = reader.offset;
+      if (starts) starts[this.count++] = reader.offset;
       const opcode = reader.byte();
       if (opcode <= Op.CallIndirect) this.checkControl(opcode);
       else this.checkOperation(opcode);
-      instructions?.push({ opcode, source, start, end: reader.offset, fuel: FUEL[opcode] });
     }
     ensure(reader.remaining === 0, "P1: a function goes on after its end");
     ensure(this.height <= this.module.version.height, "P13: a function has too many operands");

@@ -9,8 +9,8 @@
 
 import { F64, functionType, I32, I64, NO_RESULT, Op, Section, WasmReader } from "./binary.js";
 import { COPY, FILL, leb, list, name, sized, WasmWriter } from "./binary.js";
-import { instructionsOf, type FunctionBody, type Instruction } from "./body.js";
-import { withFewestLoops } from "./loops.js";
+import { FUEL, startsIn, type FunctionBody } from "./body.js";
+import { forFewestLoops } from "./loops.js";
 import type { Module } from "./module.js";
 
 /** The added exports. Entries are exported under their index in the original module. */
@@ -153,14 +153,22 @@ export class Meter {
       return;
     }
     const beforeCall = [Op.LocalGet, ...ownFrames, Op.GlobalSet, ...this.frames];
-    const instructions = withFewestLoops(instructionsOf(body, module));
-    for (let first = 0, last = 0; last < instructions.length; last++) {
-      const { opcode } = instructions[last];
-      fuel += instructions[last].fuel;
+    const { code } = body;
+    const starts = startsIn(body, module);
+    const changes = forFewestLoops(code, starts);
+    for (let first = 0, last = 0; last < starts.length - 1; last++) {
+      let opcode = code[starts[last]];
+      if (opcode === Op.Loop && changes.has(last)) opcode = Op.Block;
+      fuel += FUEL[opcode];
       if (!endsRun(opcode)) continue;
       this.charge(fuel, isTested);
-      while (first <= last) this.rewrite(instructions[first++], beforeCall);
-      [fuel, isTested] = [0, opcode === Op.Loop];
+      for (; first <= last; first++) {
+        const change = code[starts[first]] <= Op.BrTable && changes.get(first);
+        if (change) out.add(change);
+        else this.rewrite(code, starts[first], starts[first + 1], beforeCall);
+      }
+      fuel = 0;
+      isTested = opcode === Op.Loop;
     }
   }
 
@@ -169,7 +177,8 @@ export class Meter {
     if (isTested) this.out.add(this.test);
   }
 
-  private rewrite({ opcode, source, start, end }: Instruction, beforeCall: number[]): unknown {
+  private rewrite(source: Buffer, start: number, end: number, beforeCall: number[]): unknown {
+    const opcode = source[start];
     const { module, out } = this;
     if (opcode === Op.Call || opcode === Op.CallIndirect) out.add(beforeCall);
     if (opcode === Op.MemoryGrow) return out.add([Op.Call]).add(leb(module.imports.length));
