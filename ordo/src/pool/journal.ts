@@ -177,7 +177,8 @@ export class Journal {
   private entry(key: string): Entry | undefined {
     const place = this.places.get(key);
     if (!place) return undefined;
-    if (place.copies === this.copies && place.at >= this.length - this.gathered.bytes) this.writeGathered();
+    if (place.copies === this.copies && place.at >= this.length - this.gathered.bytes)
+      this.writeGathered();
     let entry: Entry | undefined;
     const damaged = place.copies.filter((copy) => !(entry ??= copy.read(key, place)));
     if (!entry) throw new Error(`${key} is damaged in both files. Start the node again`);

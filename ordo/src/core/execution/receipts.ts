@@ -1,11 +1,27 @@
 /** What a block's transactions came to, as `end` is told it (X4). */
 
 import { copyBytes } from "../bytes.js";
-import { bytes, compact, compactLength, EMPTY, joined, struct, u64, u8, writeCompact } from "../codec/scale.js";
+import {
+  bytes,
+  compact,
+  compactLength,
+  EMPTY,
+  joined,
+  struct,
+  u64,
+  u8,
+  writeCompact,
+} from "../codec/scale.js";
 import type { Decoded } from "../codec/scale.js";
 
 export type Receipt = Decoded<typeof Receipt>;
-export const Receipt = struct({ note: bytes(), outcome: u8, output: bytes(), admitUsed: u64, dispatchUsed: u64 });
+export const Receipt = struct({
+  note: bytes(),
+  outcome: u8,
+  output: bytes(),
+  admitUsed: u64,
+  dispatchUsed: u64,
+});
 
 const sizeOf = ({ length }: Buffer) => compactLength(length) + length;
 
@@ -21,7 +37,11 @@ export class Receipts {
     const { out } = this;
     const at = writeBytes(out, this.end, note);
     out[at] = outcome;
-    this.end = writeU64(out, writeU64(out, writeBytes(out, at + 1, output), admitUsed), dispatchUsed);
+    this.end = writeU64(
+      out,
+      writeU64(out, writeBytes(out, at + 1, output), admitUsed),
+      dispatchUsed,
+    );
     this.length++;
   }
 

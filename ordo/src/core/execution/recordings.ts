@@ -18,7 +18,14 @@ const MAX_RECORDED_FUEL = 20_000_000;
  * Of a call that returned. Its fuel is without its write tolls. Its accesses lie in the lists of all calls,
  * since the collector would copy an object for each twice.
  */
-type Recording = { entry: string; start: number; end: number; fuel: number; output: Buffer; earlier?: Recording };
+type Recording = {
+  entry: string;
+  start: number;
+  end: number;
+  fuel: number;
+  output: Buffer;
+  earlier?: Recording;
+};
 type OfInput = { input: Buffer; latest?: Recording };
 
 /** For one program, and one overlay. */
@@ -62,7 +69,11 @@ export class Recordings {
 
   private record(program: Program, call: Call, recorded: OfInput): Outcome {
     const accesses: Access[] = [];
-    const outcome = program.call({ ...call, fuel: Math.min(call.fuel, MAX_RECORDED_FUEL), accesses });
+    const outcome = program.call({
+      ...call,
+      fuel: Math.min(call.fuel, MAX_RECORDED_FUEL),
+      accesses,
+    });
     if (outcome.aborted || accesses.some(({ kind }) => kind === "search")) return outcome;
     const start = this.cells.length;
     let { fuel } = outcome;

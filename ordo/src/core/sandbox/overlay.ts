@@ -26,7 +26,11 @@ export class Overlay {
   /** The cells of keys that the parent lacks. The others are in their nodes. */
   private readonly newcomers = new Map<Binary, Cell>();
   /** For each write: its cell, what that held before, and how many nodes it was the first to touch. */
-  private readonly journal = { cells: [] as Cell[], befores: [] as Cell["value"][], touches: [] as number[] };
+  private readonly journal = {
+    cells: [] as Cell[],
+    befores: [] as Cell["value"][],
+    touches: [] as number[],
+  };
   /** The newcomers that are set, in order, once a program has often asked for a next key. */
   private present?: btree.default<Buffer>;
   private searchedKeys = 0;

@@ -14,8 +14,8 @@ const OTHER_BYTES = 6 + REFERENCE_BYTES + ADDRESS_BYTES;
 /** How a node holds its value, and the kinds of node by that. */
 const [NONE, INLINE, HASHED] = [0, 1, 2];
 const [LEAVES, BRANCHES] = [false, true].map((isBranch) =>
-  ["none", "inline", "hashed"].map(
-    (held) => KINDS.find(({ branch, value }) => branch === isBranch && value === held)!,
+  ["none", "inline", "hashed"].map((held) =>
+    KINDS.find(({ branch, value }) => branch === isBranch && value === held)!,
   ),
 );
 
