@@ -11,11 +11,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class MethodSplitterTest {
   private static final int ROUNDS = 0;
   private static final int SUM = 1;
-  private static final int STEPS = 60;
+  private static final int STEPS = 240;
 
   /** Parameters, an operand, a carried value, a table and a loop all cross between pieces. */
   @Test
@@ -28,7 +29,7 @@ class MethodSplitterTest {
     body.op(Op.LOCAL_TEE, ROUNDS).op(Op.I32_EQZ).op(Op.BR_IF, 1).drop();
     body.then(steps(7)).op(Op.BR, 0).end().trap().end();
     body.op(Op.LOCAL_SET, SUM).op(Op.I64_EXTEND_I32_S).op(Op.LOCAL_GET, SUM).op(Op.I64_XOR);
-    ModuleSource source = new ModuleSource();
+    ModuleSource source = new ModuleSource().marked();
     int large = source.function("(IJ)J", 126, body);
     Code go = code().i32(0).i32(-11).i64(Long.MAX_VALUE).call(large).op(Op.I64_STORE, 0, 0);
     byte[] module = source.entry("go", go.i64(Instance.span(0, 8))).toBytes();
@@ -37,9 +38,20 @@ class MethodSplitterTest {
 
     assertThat(ByteBuffer.wrap(output).order(ByteOrder.LITTLE_ENDIAN).getLong())
         .isEqualTo(expected(-11, Long.MAX_VALUE) ^ -5);
-    byte[] part = new ModuleCompiler(WasmModule.parse(module)).classFiles().getFirst();
-    assertThat(ClassFile.of().parse(part).methods())
-        .anyMatch(method -> method.methodName().equalsString("f" + large + "p3"));
+    assertThat(WorstCaseTest.compile(source))
+        .flatMap(file -> ClassFile.of().parse(file).methods())
+        .anyMatch(method -> method.methodName().equalsString("p3"));
+  }
+
+  /** No one piece owes enough to be checked at the loop's top. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLoopThroughSeveralPiecesRunsOutOfFuel() {
+    Code body = code().op(Op.LOOP, VOID).i32(0).times(3000, code().op(Op.I32_CLZ)).drop();
+    byte[] module = new ModuleSource().entry("go", body.op(Op.BR, 0).end().i64(0)).toBytes();
+
+    assertThat(Program.compile(module).call("go", new byte[0], 1 << 20, new NoHost()).aborted())
+        .isTrue();
   }
 
   /** It traps unless its local is zero, sets that, and returns before its deep stack. */
