@@ -89,17 +89,18 @@ final class BusyCheck {
               waitLimit.roomForReturning(address, behindMillis) - passing.getOrDefault(address, 0);
           for (int i = 0; i < all.size(); i++) {
             Transaction transaction = transactions.get(i);
-            boolean waits =
-                !(passed.size() < room && refused.has(transaction.hash()))
-                    && isNew(transaction)
-                    && names.get(i) instanceof TransactionName name
-                    && !goesAhead(name);
-            refusals.add(waits ? waitLimit.refuse(address) : null);
-            if (waits) {
+            boolean hasReturned = refused.has(transaction.hash());
+            if (hasReturned && passed.size() < room) {
+              waitLimit.foundRoomAgain(address);
+            } else if (isNew(transaction)
+                && names.get(i) instanceof TransactionName name
+                && !goesAhead(name)) {
               refused.add(transaction.hash());
-            } else {
-              passed.add(all.get(i));
+              refusals.add(waitLimit.refuse(address, hasReturned));
+              continue;
             }
+            refusals.add(null);
+            passed.add(all.get(i));
           }
           return countPassing(address, passed.size());
         });

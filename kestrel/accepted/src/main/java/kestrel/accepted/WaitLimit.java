@@ -86,6 +86,9 @@ public final class WaitLimit {
   private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
   private final Map<String, Long> refusedMillis = new BoundedMap<>(MAX_ADDRESSES);
 
+  /** When even the long queue last had no room for each address. */
+  private final Map<String, Long> overflowedMillis = new BoundedMap<>(MAX_ADDRESSES);
+
   /** The last that entered the pool, shifted so that they sort as unsigned numbers. */
   private final long[] tips = new long[TIPS];
 
@@ -246,7 +249,20 @@ public final class WaitLimit {
     return Tips.canReplace(tip, usualTip);
   }
 
-  SubmitResult.Busy refuse(String address) {
+  /**
+   * If all that come back get in, the address offers no more than the network carries. Held on, it
+   * would have each payment refused once, for ever.
+   */
+  void foundRoomAgain(String address) {
+    if (!(overflowedMillis.get(address) instanceof Long millis && isWithin(HELD_UNITS, millis))) {
+      refusedMillis.remove(address);
+    }
+  }
+
+  SubmitResult.Busy refuse(String address, boolean hasReturned) {
+    if (hasReturned || !isHeld(address)) {
+      overflowedMillis.put(address, wallMillis.getAsLong());
+    }
     refusedMillis.put(address, wallMillis.getAsLong());
     // Those who were refused together should not return together.
     return new SubmitResult.Busy(ThreadLocalRandom.current().nextLong(units(1) / 2, units(1) + 1));

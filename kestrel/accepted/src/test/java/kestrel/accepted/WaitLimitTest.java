@@ -193,6 +193,18 @@ class WaitLimitTest extends RecordsFixture {
     assertThat(pool.size()).isEqualTo(WaitLimit.BURST);
   }
 
+  @Test
+  void anAddressIsHeldNoLongerOnceAllThatComeBackGetIn() {
+    floodUntilRefused();
+    finalize(fill(2000));
+    for (int i = 0; i < 3; i++) {
+      assertThat(submit(sentBy(WALLET, i, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+      wallMillis += 5000;
+    }
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD).isTaken()).isTrue();
+    assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD).isTaken()).isTrue();
+  }
+
   private long takenOfFifty(int nonce, long behindMillis) {
     var all =
         IntStream.range(0, 50)
