@@ -259,8 +259,9 @@ class WaitLimitTest extends RecordsFixture {
     return accepted.accept(transaction, address, null);
   }
 
-  private static Transaction ofFlood(int number) {
-    return sentBy(number % FLOODERS, number / FLOODERS, 0);
+  /** The flood gives a refused one up, and signs another for its nonce. */
+  private Transaction ofFlood(int number) {
+    return sentBy(number % FLOODERS, number / FLOODERS, 0, 3 + refusals.size());
   }
 
   private int floodUntilRefused() {
