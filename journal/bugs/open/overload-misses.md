@@ -10,6 +10,7 @@ These are in `lab/scenarios/excess/`, but for the last, and are expected to fail
 | The same | A p99 of 2 s | 2.3 s, and 2.9 if mixed | Up to 6,144 are taken before an address is held, which is over 2 s of work there. Fewer would refuse 4,000 a second that begin at once |
 | `within` | 0.1% refused | 19% for 20 s after its step | 2,380 a second is nearly all that nodes of that age carry there |
 | `open` | 2,720 a second while the pool is full | 830 to 1,700 | See below |
+| `full-preset` | Refusals within 0.2 s | 0.45 s, on crowded cores | Not traced |
 | `floods/many-addresses` | A p99 of 13 s for outbidders | 23.6 s, on crowded cores | The Ordo that takes half of the wallets did not answer within their 10 s. From being sent to the Kestrel, those that we looked at took 2 to 9 s |
 
 ## Full cores

@@ -43,6 +43,24 @@ Letting a returning payment join the long queue ends that, and changes nothing f
 
 The three were not run one by one. With them, a cold `fast/cost.toml` on the same four cores finalized all 289,987 payments, with a p99 of 18 s, and passed the checker.
 
+## Refused once, for ever
+
+In the last 30 s of that `cost.toml`, 4,146 were finalized a second of 4,000 offered, and yet every payment was refused once. Those that came back kept the queue above the short bound, so each new one was refused, and came back in turn.
+That needs no overload, only a load whose own queue is longer than the short one.
+
+So an address is now released when a payment comes back and finds room, and the long queue has refused it nothing for 2U. Wallets that give up never come back, and stay held.
+If both kinds share an address in an overload, its queue will swing between the two bounds. We have not run that.
+
+## Other scenarios
+
+These ran once each on the same four cores, before the release above, and the checker passed each.
+
+| In `lab/scenarios/excess/` | Staged as | Result |
+|---|---|---|
+| `comeback` | Two validators of 20 keys | Passed. It was normal 18 to 28 s after the pause. We did not run it without the changes |
+| `full-preset` | Written | Blocks stayed full, at 333 a second. **Refusals had a p99 of 0.45 s,** against 0.2 |
+| `several` | Two validators of 20 keys, and about half the load | Passed. The clients of 0.2.0 got 1,501 a second of 2,500, Kestrel's 389 of 600, and Ordo's 31 of 100 |
+
 ## Violations in shortened runs
 
 Three shortened runs of `till.toml` had 471 to 779 violations, and their records were not kept. We cut our staging short in the same way, with a drain of 8 s.
