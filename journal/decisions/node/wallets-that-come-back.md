@@ -51,6 +51,9 @@ That needs no overload, only a load whose own queue is longer than the short one
 So an address is now released when a payment comes back and finds room, and the long queue has refused it nothing for 2U. Wallets that give up never come back, and stay held.
 If both kinds share an address in an overload, its queue will swing between the two bounds. We have not run that.
 
+Only a unit test shows this release at work. A second cold `cost.toml`, with it, never caught up while its load lasted: it carried 2,230 to 2,790 a second, with a p99 of 53 s, and then finalized everything and passed the checker.
+Its wallets tried up to 34,000 times a second, on the cores that the validators had too. We take that for a slower spell of the machine, since nothing is released while the long queue refuses, but we did not repeat it.
+
 ## Other scenarios
 
 These ran once each on the same four cores, before the release above, and the checker passed each.
