@@ -84,8 +84,8 @@ describe("four organisations that have only the archives", () => {
     const read = (path: string) => readFileSync(`${outside.folder}/${path}`, "utf8");
     const metrics = (host: number) =>
       `curl --silent 127.0.0.${host}:9615/metrics | grep ^kestrel_key_`;
-    const kill = (name: string) => `pid=$(jobs -l | awk '/${name}/ { print $2 }')
-      kill -9 $pid; wait $pid || true`;
+    const kill = (name: string) => `for pid in $(jobs -p); do
+      if grep -qs ${name}/node.toml /proc/$pid/cmdline; then kill -9 $pid; wait $pid || echo killed; fi; done`;
     const start = (name: string) =>
       `kestrel run --config ${name}/node.toml >> ${name}/node.log 2>&1 &`;
 
@@ -95,15 +95,18 @@ describe("four organisations that have only the archives", () => {
     await terminal.repeat("curl --silent 127.0.0.15:9615/health", /"no_keys"/);
 
     // The old machine dies once the key has stopped there, and before anything is written out.
-    await terminal.run(`kestrel history export --config acme/node.toml --key $KEY --file /dev/null
-      ${kill("acme.node.toml")}`);
+    await terminal.run(
+      "kestrel history export --config acme/node.toml --key $KEY --file /dev/null",
+    );
+    assert.match(await terminal.run(kill("acme")), /killed/);
     await terminal.run(guide.block("keys remove"));
     await terminal.run(start("acme"));
     // The new one dies as the key claims its place.
-    await terminal.run(`${guide.block("keys import")}${kill("annex.node.toml")}`);
+    assert.match(await terminal.run(guide.block("keys import") + kill("annex")), /killed/);
     assert.match(read("annex/node.log"), /The key 0x\w+ has been added/);
     await terminal.run(start("annex"));
-    await terminal.repeat(guide.block("keys import"), /0x/);
+    await terminal.repeat(metrics(15), /kestrel_key_standing/);
+    await terminal.run(guide.block("keys import"));
     guide.assertFollowed();
 
     await terminal.repeat(metrics(15), /kestrel_key_rewards_tsr_total\{.*\} (?!0\.0\n)/);

@@ -1,5 +1,7 @@
 package kestrel.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Function;
@@ -88,7 +90,18 @@ public final class Main {
 
   /** Reading every command's options delays a start, for which finality may be waiting. */
   private static List<Class<?>> commandsFor(String[] args) {
-    return args.length > 0 && args[0].equals("run") ? List.of(RunCommand.class) : COMMANDS;
+    // These two describe all the others.
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(each -> each != HelpCommand.class && each != GenerateCompletion.class)
+            .filter(each -> args.length > 0 && nameOf(each).equals(args[0]))
+            .limit(1)
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
+  }
+
+  private static String nameOf(Class<?> command) {
+    return requireNonNull(command.getAnnotation(Command.class)).name();
   }
 
   /** Runs a command as the whole process. */
