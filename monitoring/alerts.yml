@@ -163,18 +163,20 @@ groups:
           summary: "Another node has the identity of {{ $labels.instance }}. Delete `identity` in the copied data folder."
           runbook: "docs/alerts.md#kestrelsharedidentity"
       - alert: KestrelMissesBlocks
-        # A share, so that a planned restart does not fire it.
+        # A share, and an hour in which to make up for a planned restart or the move of a key.
         expr: increase(kestrel_key_missed_blocks_total[6h]) > 1.5 + 0.05 * increase(kestrel_key_authored_blocks_total[6h])
+        for: 1h
         labels: { severity: warning }
         annotations:
           summary: "The key {{ or $labels.name $labels.key }} of {{ $labels.instance }} has missed over one turn in twenty."
           runbook: "docs/alerts.md#kestrelmissesblocks"
       - alert: KestrelMissesVotes
-        expr: delta(kestrel_missed_votes[10m]) > 0.1 * delta(kestrel_finalized_number[10m])
-        for: 10m
+        # It must outlast its window, which one restart cannot.
+        expr: increase(kestrel_key_missed_votes_total[10m]) > on(instance) group_left 0.1 * delta(kestrel_finalized_number[10m])
+        for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} misses a vote for every ten blocks, or more."
+          summary: "The key {{ or $labels.name $labels.key }} of {{ $labels.instance }} misses a vote for every ten blocks, or more."
           runbook: "docs/alerts.md#kestrelmissesvotes"
       - alert: KestrelSlashed
         expr: delta(kestrel_key_slashed_tsr[1h]) > 0

@@ -48,6 +48,7 @@ All of the 11 s was PBKDF2, at 600,000 iterations for each file's own salt. File
 
 - A key whose log an import changed was first left out of one Keys, for every node. One that had just been given a new run took that short list for good. A tester met it on real processes. The simulator had not, since all its nodes make the offer.
 - Ordo's author saw that a node which reconnects in the same run forgets which keys are new. The signer gives such a node a new run.
+- A key that was removed, and imported again with no history, stayed retired, and the guide had no way out. The tester met that too. It now comes back untrusted.
 - The first test that a pair's new key does not resume passed without the rule, since the key was fenced for another reason.
 
 ## Tests

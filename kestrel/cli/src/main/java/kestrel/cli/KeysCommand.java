@@ -1,5 +1,7 @@
 package kestrel.cli;
 
+import java.util.Set;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -77,9 +79,11 @@ public final class KeysCommand {
     List<byte[]> seeds = readSeeds(file, passwordFile, secrets);
     List<Key> keys = seeds.stream().map(Signer::keyOf).toList();
     SigningHistory history = historyFile == null ? null : historyOf(keys, historyFile, config);
+    secrets.prepareToAdd();
+    Set<Key> had = Set.copyOf(secrets.keys());
     secrets.add(seeds);
     NodeLogs logs = new NodeLogs(config);
-    SigningHistory now = history == null ? logs.addIfRunning(keys) : logs.add(keys, history);
+    SigningHistory now = history == null ? logs.addWithoutHistory(keys, had) : logs.add(keys, history);
     keys.forEach(System.out::println);
     if (now != null) {
       now.logs().stream()
@@ -123,7 +127,7 @@ public final class KeysCommand {
     String key = entry.log().key().brief();
     if (entry.retired()) {
       System.err.printf(
-          "kestrel: %s was exported from here, and signs nothing until its history comes back.%n",
+          "kestrel: %s was exported from here, and signs nothing. Import it with its history, or else run keys remove and import it again.%n",
           key);
     } else if (!entry.log().trusted()) {
       System.err.printf(

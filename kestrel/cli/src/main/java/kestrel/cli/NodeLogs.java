@@ -1,5 +1,9 @@
 package kestrel.cli;
 
+import kestrel.protocol.signing.SigningLog;
+
+import java.util.Set;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -42,8 +46,32 @@ record NodeLogs(Config config) {
         });
   }
 
-  /** The same with no history, for which a stopped node needs nothing. Null if it is stopped. */
-  @Nullable SigningHistory addIfRunning(List<Key> keys) throws IOException, SignerException {
+  /**
+   * The same with no history. A key that was removed from here comes back as a standby's would,
+   * untrusted. One that was only exported stays so, since importing a whole folder again must not
+   * wake it. Null if the logs were not looked at.
+   *
+   * @param had the keystore's keys before these came
+   */
+  @Nullable SigningHistory addWithoutHistory(List<Key> keys, Set<Key> had)
+      throws IOException, SignerException {
+    SigningHistory logs = addIfRunning(keys);
+    if (logs == null && !had.containsAll(keys) && Files.exists(config.signingFolder())) {
+      logs = run(KeyRequest.of(KeyRequest.Kind.ADD, keys, null), SlashingProtection::history);
+    }
+    if (logs == null) {
+      return null;
+    }
+    List<SigningHistory.Entry> blank =
+        logs.logs().stream()
+            .filter(entry -> entry.retired() && !had.contains(entry.log().key()))
+            .map(entry -> new SigningHistory.Entry(SigningLog.empty(entry.log().key(), false), false))
+            .toList();
+    return blank.isEmpty() ? logs : add(keys, new SigningHistory(logs.genesisHash(), blank));
+  }
+
+  /** Null if it is stopped. */
+  private @Nullable SigningHistory addIfRunning(List<Key> keys) throws IOException, SignerException {
     if (Files.notExists(config.keyPortFile())) {
       return null;
     }

@@ -88,6 +88,23 @@ class KeysCommandTest {
   }
 
   @Test
+  void aRemovedKeyComesBackUntrustedWithoutItsHistoryButAnExportedOneStaysAway()
+      throws SignerException {
+    assertThat(remove("key", "history")).isZero();
+    Key exported = keysOf("old").getFirst();
+    try (SlashingProtection logs = ValidatorKeys.openLogs(configOf("old"))) {
+      logs.export(List.of(exported));
+    }
+
+    assertThat(keys("old", "import", "--file=" + folder.resolve("key"))).isZero();
+    assertThat(keys("old", "import", "--file=" + folder.resolve("old.txt"))).isZero();
+
+    try (SlashingProtection logs = ValidatorKeys.openLogs(configOf("old"))) {
+      assertThat(logs.active()).containsExactly(SigningLog.empty(moved, false));
+    }
+  }
+
+  @Test
   void aKeyIsNotTakenWithAnotherKeysHistory() throws IOException {
     assertThat(remove("key", "other")).isZero();
     moved = keysOf("old").getFirst();
