@@ -44,6 +44,18 @@ We first tried to do all that in the signer, by calling the log untrusted and re
 
 All of the 11 s was PBKDF2, at 600,000 iterations for each file's own salt. Files under one password gain nothing from different salts, since a guess that opens one opens all. They now share one, and each is still a file that OpenSSL and 0.2.0 read. Fewer iterations would have weakened them, and one file for all keys would have been a new format.
 
+These are local figures, on three cores of a machine with a load of over 50. The study's were on other shared cores, and the two were not alternated.
+
+| With 100 keys | Seconds |
+|---|---|
+| A start, in the study | 11 to 12 |
+| With one salt, eight starts | 1.43 to 1.84. With one key, 1.39 to 1.58 |
+| `prove`, in the study | 11 |
+| Opening only its key, and reading only that command's options | 1.34 to 1.43 |
+| And with the start-up cache of `run` | 0.94 to 0.98 |
+
+A class archive made for `prove` alone gave 1.05 s against 1.19, and lower compile thresholds nothing. What is left is the JVM's start and one stretching.
+
 ## What went wrong, and what found it
 
 - A key whose log an import changed was first left out of one Keys, for every node. One that had just been given a new run took that short list for good. A tester met it on real processes. The simulator had not, since all its nodes make the offer.
@@ -54,4 +66,7 @@ All of the 11 s was PBKDF2, at 600,000 iterations for each file's own salt. File
 ## Tests
 
 `LiveKeysTest` fails each disk of both machines at each operation of a move, with a mirror each and with a shared one. `KeysThatComeTest`, `PairClaimsTest` and `ClaimDeskTest` have the rules, and `KeyChangesTest` whole nodes. With 15 of the rules taken out at once, the tests of 14 failed, and the last is the one above.
-The simulator's fault `key-changes` starts most processes without their keys, so every other fault also falls on a key that comes.
+The simulator's fault `key-changes` starts most processes without their keys, so every other fault also falls on a key that comes. 120 runs with pairs, in which keys came 1,958 times, broke no promise.
+A tester who wrote none of it made 85 moves on real processes, over 51 sets, with kills, stalls, a shared mirror, a sentry and stale histories. Nothing signed twice, and no other key stopped.
+
+A real Prometheus beside three moves fired `KestrelMissesBlocks`, since a moved key's new series has misses and few blocks. That alert now waits an hour, and `KestrelMissesVotes` is by key and must outlast its window.
