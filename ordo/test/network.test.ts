@@ -12,9 +12,12 @@ import { hashOf } from "../src/core/crypto.js";
 import { parseAddress } from "../src/network/addresses.js";
 import type { Json } from "./process.js";
 import { dialler } from "./stranger.js";
-import { member, Testnet, until, type TestNode } from "./testnet.js";
+import { member, nodeOptions, Testnet, until, type TestNode } from "./testnet.js";
 import { vec } from "#generators/vector.js";
 import { item } from "#generators/wallet.js";
+
+// These nodes have little load and short lives, and V8's optimizer would take a quarter of their time.
+nodeOptions.push("--no-opt", "--heap-growing-percent=200");
 
 const stored = (node: TestNode, name: string) => node.call("state_getStorage", toHex(item(name)));
 

@@ -54,6 +54,9 @@ export async function until<T>(what: string, probe: () => Promise<T> | T): Promi
   throw new Error(`gave up waiting until ${what}`, { cause });
 }
 
+/** For the nodes of a file's tests. */
+export const nodeOptions: string[] = [];
+
 export class TestNode {
   output = "";
   environment: NodeJS.ProcessEnv = {};
@@ -78,7 +81,7 @@ export class TestNode {
 
   start(...options: string[]): this {
     const env = { ...process.env, ...this.environment };
-    this.child = spawn(process.execPath, [MAIN, "run", "--config", this.config, ...options], {
+    this.child = spawn(process.execPath, [...nodeOptions, MAIN, "run", "--config", this.config, ...options], {
       env,
     });
     for (const stream of [this.child.stdout!, this.child.stderr!]) {
