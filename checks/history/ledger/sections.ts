@@ -38,7 +38,10 @@ export function hasUnknownMetadata(code: Buffer): boolean {
 }
 
 function sectionOf(code: Buffer, name: string): Buffer | undefined {
-  const module = new WebAssembly.Module(new Uint8Array(code));
+  const unmarked = new Uint8Array(code);
+  // A program of version 2 has its mark in place of WebAssembly's version (spec P13).
+  unmarked.set([1, 0, 0, 0], 4);
+  const module = new WebAssembly.Module(unmarked);
   const [section] = WebAssembly.Module.customSections(module, name);
   return section && Buffer.from(section);
 }
