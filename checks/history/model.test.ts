@@ -12,7 +12,7 @@ import {
   stakerOf,
   twoSeals,
 } from "../clients/stake.js";
-import { program, shippedProgram } from "../clients/repository.js";
+import { CURRENT_VERSION, program, shippedProgram } from "../clients/repository.js";
 import { programWith } from "../clients/small-program.js";
 import { RICH, STAKE } from "../clients/traffic.js";
 import { account, person, soleCouncillor, stored, tx, valueOf, Wallet } from "../clients/wallet.js";
@@ -25,7 +25,7 @@ import { Key } from "./ledger/state.js";
 import { Skimmer } from "./ledger/skim.js";
 import { Trie } from "./ledger/trie.js";
 import { noLines } from "./record.js";
-import { Cursor, type Hex, unhex } from "./scale.js";
+import { Cursor, hex, type Hex, unhex } from "./scale.js";
 import { Builder, reseal, type StoryBlock, transactionHash } from "./stories/blocks.js";
 import { Payers, senders } from "./stories/payers.js";
 import { KEYS, Politics, type Temper } from "./stories/politics.js";
@@ -138,10 +138,13 @@ test("the model follows random batches, multisig and sponsored calls, and a cens
   assert.deepEqual([...unseen], []);
 });
 
+/** The test of uploads, below, reaches these. */
+const OF_UPLOADS: string[] = [Failure.NotUploaded, Failure.TooLarge];
+
 test("the model follows random stakers, offenders, councillors and crowds", async () => {
   const unseen = new Set([
     ...[...Object.keys(EVENTS), ...Object.values(Failure)].filter(
-      (one) => !OF_PAYERS.includes(one),
+      (one) => !OF_PAYERS.includes(one) && !OF_UPLOADS.includes(one),
     ),
     "a price",
     "a discount",
@@ -307,4 +310,31 @@ test("it marks only a change of code, and follows an upgrade that fails its prob
   replay(genesis, blocks);
   const unmarked = reseal(blocks.pop()!, { upgrades: false });
   assert.throws(() => replay(genesis, [...blocks, unmarked]), /upgrade mark/);
+});
+
+test("it follows uploads, their failures, and a program of version 2", async () => {
+  const alice = person("alice");
+  const pairs = [account(alice.id, RICH), soleCouncillor(alice)];
+  const params = { genesisMillis: 0, slotMillis: 6000, endFuel: 100e6 };
+  const genesis = await makeGenesis([KEYS[0]], [...pairs, [CODE, program(CURRENT_VERSION)]], params);
+  await builder.init(genesis);
+  const wallet = new Wallet(genesis.hash);
+  const code = unhex(program(CURRENT_VERSION + 1));
+  code.write("TSR2", 4);
+  const { upload, scheduleUploaded } = tx.upgrade;
+  const blocks: StoryBlock[] = [];
+  for (const calls of [
+    [scheduleUploaded(code.length, 3), scheduleUploaded(2 ** 22, 3)],
+    [upload(0, hex(code)), upload(9, "0x01"), scheduleUploaded(code.length, 3)],
+    [],
+    [tx.balances.transferKeepAlive(KEYS[0].id, 1e12)],
+  ]) {
+    const body = calls.map((call) => wallet.sign(alice, call));
+    blocks.push(await builder.build(blocks.at(-1)?.hash ?? genesis.hash, blocks.length + 1, body));
+  }
+  replay(genesis, blocks);
+  const [failures, , enacted] = blocks.map(({ line }) => [...valueOf("system.events", line.events)]);
+  const errors = failures.filter(({ event }) => event.method === "ExtrinsicFailed");
+  assert.deepEqual(errors.map(({ event }) => event.data[0].toHex()), OF_UPLOADS);
+  assert.ok(enacted.some(({ event }) => event.method === "CodeUpdated"));
 });

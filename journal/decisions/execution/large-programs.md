@@ -4,7 +4,7 @@
 Ten had a function above 4 KiB, and the refusal did not name it. The standard library's `sort_by_key` has 21,459 bytes at level 3, and no user can split that. Three failed on floats that a parser holds and never reaches.
 The replacements for `memory.copy` and `memory.fill` used half the order book's fuel.
 
-Unless it says otherwise, a figure here is CPU time on a crowded machine, where repeats differed by up to twofold. [The results](../../../docs/results/programs.md) have the quiet ones.
+Unless it says otherwise, a figure here is CPU time on a crowded machine, where repeats differed by up to twofold.
 
 ## The engine
 
@@ -50,6 +50,9 @@ A straight run used to add its fuel to a field of the instance. It now increment
 | The splitter's five passes, with switches on interfaces: 5.3 s for 4 MiB of `clz`, and 5.8 for loads | One pass, by opcode, and method references kept for each instruction: 2.6 and 2.5 s |
 | A probation compiled the new code again, in the block | It takes the cache's, which began when the upgrade was scheduled. A block that enacted 4 MiB took 0.24 to 0.38 s |
 | A start, a rehearsal or the second run of a bad block would compile all of it | Each part of 16 KiB is compiled when it is first reached, and a node does the rest in the background |
+
+`lab bench compile` times the first call of 14 worst cases in a heap of 1 GB, by the clock. On three cores of that machine Kestrel took 1.0 to 4.4 s, and Ordo 1.0 to 2.7 s. While other work shared those cores, Kestrel took up to 8.4 s.
+With all of these changes, a transfer's two calls took 3.21 µs (3.12 to 3.36), against 3.20 (3.14 to 3.26) before, in five alternating runs with a stand-in host.
 
 The floor is far below: the x86-64 trial compiled its worst 4 MiB in 1.0 s. What remains is the JDK's class-file library, whose copying of instructions and stack maps are about 45% of the samples. Parts could be compiled side by side, which we did not try.
 
@@ -105,3 +108,6 @@ It was enacted on two Kestrels, an Ordo and a pair. Seven of its own transaction
 We built it with no outside crates, since that machine could fetch none.
 
 On that network a program of 4,188,232 bytes had been uploaded and enacted before. A new node joined, the light client read a balance, and another 4 MiB was rehearsed on both clients. The first rehearsal failed, since the operator's listener took requests of only 2 MiB.
+
+`lab/scenarios/large-upgrade.toml` enacts 3.5 MB while 3 of 10 validators restart. One run, with all ten on three cores, lost nothing, and the history checker found no violation. Finality paused for 3.9 slots of 2 s.
+The other seven were exactly a quorum, and Ordo took up to 3 s for that block, since it prepares a program at its first call. Kestrel took 0.5 to 0.8 s. The checker at first could not read the mark, and judged the same record once it could.
