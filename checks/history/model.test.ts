@@ -316,7 +316,11 @@ test("it follows uploads, their failures, and a program of version 2", async () 
   const alice = person("alice");
   const pairs = [account(alice.id, RICH), soleCouncillor(alice)];
   const params = { genesisMillis: 0, slotMillis: 6000, endFuel: 100e6 };
-  const genesis = await makeGenesis([KEYS[0]], [...pairs, [CODE, program(CURRENT_VERSION)]], params);
+  const genesis = await makeGenesis(
+    [KEYS[0]],
+    [...pairs, [CODE, program(CURRENT_VERSION)]],
+    params,
+  );
   await builder.init(genesis);
   const wallet = new Wallet(genesis.hash);
   const code = unhex(program(CURRENT_VERSION + 1));
@@ -333,8 +337,13 @@ test("it follows uploads, their failures, and a program of version 2", async () 
     blocks.push(await builder.build(blocks.at(-1)?.hash ?? genesis.hash, blocks.length + 1, body));
   }
   replay(genesis, blocks);
-  const [failures, , enacted] = blocks.map(({ line }) => [...valueOf("system.events", line.events)]);
+  const [failures, , enacted] = blocks.map(({ line }) => [
+    ...valueOf("system.events", line.events),
+  ]);
   const errors = failures.filter(({ event }) => event.method === "ExtrinsicFailed");
-  assert.deepEqual(errors.map(({ event }) => event.data[0].toHex()), OF_UPLOADS);
+  assert.deepEqual(
+    errors.map(({ event }) => event.data[0].toHex()),
+    OF_UPLOADS,
+  );
   assert.ok(enacted.some(({ event }) => event.method === "CodeUpdated"));
 });
