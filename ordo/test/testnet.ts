@@ -81,9 +81,13 @@ export class TestNode {
 
   start(...options: string[]): this {
     const env = { ...process.env, ...this.environment };
-    this.child = spawn(process.execPath, [...nodeOptions, MAIN, "run", "--config", this.config, ...options], {
-      env,
-    });
+    this.child = spawn(
+      process.execPath,
+      [...nodeOptions, MAIN, "run", "--config", this.config, ...options],
+      {
+        env,
+      },
+    );
     for (const stream of [this.child.stdout!, this.child.stderr!]) {
       stream.on("data", (chunk) => (this.output += chunk));
     }
