@@ -1,7 +1,5 @@
 package kestrel.cli;
 
-import java.util.Set;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
 import kestrel.node.config.KeyNames;
@@ -83,7 +82,8 @@ public final class KeysCommand {
     Set<Key> had = Set.copyOf(secrets.keys());
     secrets.add(seeds);
     NodeLogs logs = new NodeLogs(config);
-    SigningHistory now = history == null ? logs.addWithoutHistory(keys, had) : logs.add(keys, history);
+    SigningHistory now =
+        history == null ? logs.addWithoutHistory(keys, had) : logs.add(keys, history);
     keys.forEach(System.out::println);
     if (now != null) {
       now.logs().stream()

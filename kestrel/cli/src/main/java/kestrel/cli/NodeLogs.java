@@ -1,12 +1,9 @@
 package kestrel.cli;
 
-import kestrel.protocol.signing.SigningLog;
-
-import java.util.Set;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Set;
 import kestrel.crypto.Key;
 import kestrel.files.Disk;
 import kestrel.files.FileDisk;
@@ -16,6 +13,7 @@ import kestrel.node.keys.KeyRequest;
 import kestrel.node.keys.Keystore;
 import kestrel.node.keys.ValidatorKeys;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.signing.SigningLog;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
@@ -65,13 +63,15 @@ record NodeLogs(Config config) {
     List<SigningHistory.Entry> blank =
         logs.logs().stream()
             .filter(entry -> entry.retired() && !had.contains(entry.log().key()))
-            .map(entry -> new SigningHistory.Entry(SigningLog.empty(entry.log().key(), false), false))
+            .map(entry ->
+                new SigningHistory.Entry(SigningLog.empty(entry.log().key(), false), false))
             .toList();
     return blank.isEmpty() ? logs : add(keys, new SigningHistory(logs.genesisHash(), blank));
   }
 
   /** Null if it is stopped. */
-  private @Nullable SigningHistory addIfRunning(List<Key> keys) throws IOException, SignerException {
+  private @Nullable SigningHistory addIfRunning(List<Key> keys)
+      throws IOException, SignerException {
     if (Files.notExists(config.keyPortFile())) {
       return null;
     }
