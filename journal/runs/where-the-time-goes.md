@@ -218,3 +218,8 @@ The accepted payments' p99 in an overload counts from the first try, so it inclu
 
 It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
 So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and each large run about 290.
+
+## Trees beside the mesh, on one set of hosts
+
+**The fourth question.** [Trees](../../spec/protocol/trees.md) should take hops and messages away, but one machine holds too few nodes for them to form as they would among 600. Do they form, and which of the two is quicker, calm, past the limit and around a crash?
+One build runs twice on the same hosts, with trees first.
