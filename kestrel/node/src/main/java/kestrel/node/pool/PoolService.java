@@ -7,8 +7,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -61,23 +61,28 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   /** A client's payment waits for half of this on its way to an author. */
   private static final long NEWS_GAP_MILLIS = 6;
 
+  /** What comes this shortly before its block is left to the block's own workers. */
+  private static final long TRIAL_GAP_MILLIS = 10;
+
   private final TransactionPool pool;
   private final AcceptedTransactions accepted;
   private final Header firstHead;
   private final LongSupplier wallSlot;
   private final long slotsInUnit;
-  private final int placesInBlock;
   private final PoolMaintainer maintainer;
   private final TransactionJournal journal;
   private final NonceIndex nonces;
   private final Resubmitter resubmitter;
   private final Runnable checkSoon;
+  private final AtomicBoolean isTrialDue = new AtomicBoolean();
+  private final Runnable trySoon;
   private final Activity activity;
   private final CopyNeeds copyNeeds;
   private final Executor admitting;
   private final Executor afterWinner;
   private final Executor afterSlot;
   private final Queue<Note> notes = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isReportDue = new AtomicBoolean();
   private final Runnable reportSoon;
 
   /** The engine bounds it, by what it has not yet heard to be admitted. */
@@ -118,14 +123,9 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
         new PacedTrigger(threads, NodeThread.POOL_NEWS, clock, NEWS_GAP_MILLIS, this::report);
     this.firstHead = chain.store().finalized();
     this.slotsInUnit = chain.store().genesis().params().slotsIn(1);
-    this.placesInBlock = chain.store().genesis().params().maxTransactions();
     this.wallSlot = () -> chain.store().genesis().params().slotAt(clock.wallMillis());
     this.pool =
-        new TransactionPool(
-            new Program(chain.importer(), substitutes, this::isNextBlockTaken),
-            limits,
-            firstHead,
-            this);
+        new TransactionPool(new Program(chain.importer(), substitutes), limits, firstHead, this);
     WaitLimit waitLimit =
         new WaitLimit(chain.store().genesis().params(), clock::wallMillis, limits.boundsWait());
     this.accepted = new AcceptedTransactions(pool, limits, waitLimit, this);
@@ -134,6 +134,9 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     this.maintainer =
         new PoolMaintainer(
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
+    this.trySoon =
+        new PacedTrigger(
+            threads, NodeThread.POOL_CHECK, clock, TRIAL_GAP_MILLIS, maintainer::tryAhead);
     this.journal = new TransactionJournal(journalDisk, accepted, threads, clock);
     this.nonces = new NonceIndex(chain, substitutes);
     this.resubmitter =
@@ -253,14 +256,28 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   public void ranked(RankedTransaction transaction, boolean local) {
     notes.add(new Note(local ? Change.SUBMITTED : Change.RELAYED, transaction));
     if (local || batchesRunning.get() == 0) {
-      reportSoon.run();
+      isReportDue.set(true);
+    }
+    if (transaction.isReady()) {
+      isTrialDue.set(true);
     }
   }
 
   @Override
   public void gone(Transaction transaction) {
     notes.add(new Note(Change.GONE, RankedTransaction.notReady(transaction)));
-    reportSoon.run();
+    isReportDue.set(true);
+  }
+
+  /** So a block, or a group of payments, is one event, and no thread is woken under the lock. */
+  @Override
+  public void unlocked() {
+    if (isReportDue.getAndSet(false)) {
+      reportSoon.run();
+    }
+    if (isTrialDue.getAndSet(false)) {
+      trySoon.run();
+    }
   }
 
   @Override
@@ -327,12 +344,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     }
   }
 
-  private boolean isNextBlockTaken() {
-    return pool.size() >= placesInBlock;
-  }
-
-  private record Program(
-      BlockImporter importer, Substitutes substitutes, BooleanSupplier isNextBlockTaken)
+  private record Program(BlockImporter importer, Substitutes substitutes)
       implements TransactionValidator {
     @Override
     public boolean beginsProgram(Header block) {
@@ -347,15 +359,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
 
     @Override
     public List<Validity> validateAll(Header at, List<Transaction> transactions) {
-      return isNextBlockTaken.getAsBoolean()
-          ? importer.validateForLater(at, transactions)
-          : importer.validate(at, transactions);
-    }
-
-    /** Those that the next block may take are tried afterwards, in its order. */
-    @Override
-    public List<Validity> validateAgain(Header at, List<Transaction> transactions) {
-      return importer.validateForLater(at, transactions);
+      return importer.validate(at, transactions);
     }
 
     @Override
