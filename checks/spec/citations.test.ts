@@ -58,9 +58,12 @@ const rulesIn = (folder: string) =>
     HEADING,
   );
 const rules = rulesIn("spec/");
+const binding = ["protocol", "custody", "network"].map((part) => rulesIn(`spec/${part}/`));
 
 test("each rule is defined once", () => {
-  assert.ok(rulesIn("spec/protocol/").includes("F9"), "the protocol's headings were not found");
+  ["F9", "S13", "N7"].forEach((id, part) =>
+    assert.ok(binding[part].includes(id), `${id} has gone`),
+  );
   assert.deepEqual(
     rules.filter((id, index) => rules.indexOf(id) !== index),
     [],
@@ -68,7 +71,7 @@ test("each rule is defined once", () => {
 });
 
 for (const [client, place] of Object.entries(CLIENTS)) {
-  test(`${client} cites every rule of the protocol`, () => {
+  test(`${client} cites every rule that binds it`, () => {
     const cited = new Set(
       idsIn(
         sources.filter((path) => place.test(path)),
@@ -76,7 +79,7 @@ for (const [client, place] of Object.entries(CLIENTS)) {
       ),
     );
     assert.deepEqual(
-      rulesIn("spec/protocol/").filter((id) => !cited.has(id)),
+      binding.flat().filter((id) => !cited.has(id)),
       [],
     );
   });

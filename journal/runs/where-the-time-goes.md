@@ -221,5 +221,5 @@ So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and e
 
 ## Trees beside the mesh, on one set of hosts
 
-**The fourth question.** [Trees](../../spec/protocol/trees.md) should take hops and messages away, but one machine holds too few nodes for them to form as they would among 600. Do they form, and which of the two is quicker, calm, past the limit and around a crash?
+**The fourth question.** [Trees](../../spec/network/trees.md) should take hops and messages away, but one machine holds too few nodes for them to form as they would among 600. Do they form, and which of the two is quicker, calm, past the limit and around a crash?
 One build runs twice on the same hosts, with trees first.
