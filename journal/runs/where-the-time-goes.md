@@ -204,7 +204,7 @@ The accepted payments' p99 in an overload counts from the first try, so it inclu
 
 **The crash** had a p99 of 2.51 s: about 1.55 while the 30% were down, and 2.5 to 2.6 in the 25 s after their return.
 
-## What stands in the way
+**What stood in the way then.**
 
 | Gap, in the last run | Measured | Limit | What might close it |
 |---|---|---|---|
@@ -214,12 +214,84 @@ The accepted payments' p99 in an overload counts from the first try, so it inclu
 | From two thirds importing to finality | 260 ms | 145 | Fewer hops, and checking only a quorum |
 | Three validators on a host | 19% idle at 4,000 offered, in bursts that coincide | | One to a host, which the largest cluster cannot give at eight cores each |
 
-## The rehearsal, and what went wrong
-
-It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
-So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and each large run about 290.
-
-## Trees beside the mesh, on one set of hosts
+## Trees beside the mesh, on one set of hosts: `ec684f290`, seed 7604
 
 **The fourth question.** [Trees](../../spec/network/trees.md) should take hops and messages away, but one machine holds too few nodes for them to form as they would among 600. Do they form, and which of the two is quicker, calm, past the limit and around a crash?
 One build runs twice on the same hosts, with trees first.
+
+The hosts were of the newest kind again, and 36 to 62 were slow at a time. Both records passed the history checker. With trees:
+
+| Offered a second | 1,000 | 2,000 | 4,000 | Limit |
+|---|---|---|---|---|
+| Finalized a second | 996 | 2,024 | 3,497 | |
+| Refused at least once | 0% | 0% | 36% | |
+| **An accepted payment's wait, s** | 0.67; 0.99 | 0.71; 1.03 | 1.42; 6.78 | 0.51; 0.80 |
+| Of that, until its block is begun | 0.30; 0.61 | 0.31; 0.62 | 0.63; 5.79 | 0.24; 0.49 |
+| Building | 0.01; 0.07 | 0.03; 0.07 | 0.06; 0.19 | 0.005 |
+| Reaching the wallet's node | 0.07; 0.17 | 0.07; 0.17 | 0.12; 0.33 | 0.04; 0.10 |
+| Importing there | 0.01; 0.06 | 0.01; 0.07 | 0.03; 0.22 | 0.005 |
+| Waiting there for votes | 0.26; 0.33 | 0.28; 0.36 | 0.46; 0.88 | 0.21 |
+| Slots with a finalized block | 50 of 50 | 82 of 82 | 59 of 70 | |
+| Built by a Kestrel, ms | 5; 12 | 7; 27 | 23; 177 | 5 |
+| Built by an Ordo | 22; 87 | 40; 101 | 188; 344 | 5 |
+| **Received** by half | 106; 195 | 124; 234 | 230; 484 | 45; 75 |
+| By 90% | 156; 251 | 176; 282 | 343; 593 | 105 |
+| By the last | 212; 1,384 | 578; 2,278 | 2,298; 6,505 | 105 |
+| **Imported** by half | 125; 211 | 151; 260 | 334; 620 | 50; 80 |
+| By two thirds | 145; 230 | 174; 283 | 379; 694 | 110 |
+| By 90% | 186; 272 | 215; 321 | 522; 981 | 110 |
+| By the last | 358; 1,933 | 2,431; 5,455 | 5,874; 7,542 | 110 |
+| **Prevote heard** from half | 220; 313 | 255; 347 | 513; 931 | |
+| From 90% | 356; 436 | 392; 519 | 897; 1,891 | |
+| From the last | 766; 5,556 | 8,649; 21,648 | 45,930; 58,431 | |
+| **Precommit heard** from half | 344; 453 | 381; 481 | 691; 1,145 | |
+| From 90% | 423; 525 | 464; 556 | 987; 2,396 | |
+| From the last | 1,213; 5,689 | 12,157; 23,102 | 106,964; 122,564 | |
+| **Finalized** by half | 378; 468 | 415; 526 | 735; 1,220 | 255; 285 |
+| By 90% | 415; 506 | 451; 575 | 828; 1,620 | 315 |
+| By the last | 679; 2,312 | 2,810; 7,289 | 6,889; 9,109 | 315 |
+
+**The trees' own gain,** from one run of each. The second run had `network.trees = false`.
+
+| | Trees | The mesh |
+|---|---|---|
+| At 1,000 a second: median; p99, s | 0.67; 0.99 | 0.74; 1.06 |
+| At 2,000 | 0.71; **1.03** | 0.81; 1.14 |
+| Of that, until its block is begun | 0.31; 0.62 | 0.38; 0.66 |
+| A block is finalized by half, ms | 415; 526 | 447; 560 |
+| An Ordo's cores; the packets that it sends a second | 1.10; 830 | 1.31; 2,370 |
+| A Kestrel's | 0.88; 2,850 | 0.87; 2,420 |
+| Slow hosts meanwhile | 40 | 57 |
+| At 4,000: finalized a second; refused at least once | 3,497; 36% | 3,567; 22% |
+| In the burst of 8,000 | 3,048; 44% | 4,007; 49% |
+| At 2,000 again, 8 to 18 s later: p99; refused | 2.39; 12% | 1.10; none |
+| Around the crash: median; p99 | 0.84; **1.70** | 0.95; 2.59 |
+
+So trees take about 0.1 s off a calm wait, most of it on the way to the author, and 0.9 s off the crash's p99. They free a fifth of a core on each Ordo. The mesh had more slow hosts at 2,000, which may be part of that.
+**Past the limit the mesh did better.** Hubs step down when they are busy, so the trees come apart just when they are needed: Ordos with a first parent fell from about 375 of 390 to 123 in the burst. The logs have some 8,000 losses of a parent.
+We keep trees, for the calm and the crash, with the mesh as their fallback. Neither is removed.
+
+The mesh's 1.14 s against the run before's 1.295, on the same kind of host, suggests what the clients' own changes gained. It does not isolate them.
+
+**What the machines did,** with trees at 2,000 a second. Until 90% had finalized, at 451 ms, a median validator waited about 25 ms for the author, 100 for the block to reach it, and 265 for votes. It was done at 415, of which the links need 255.
+It executed for 13 ms if it was a Kestrel, and 38 if an Ordo. The median host gave 33% of its cores to programs and 13% to the kernel. It waited on its disk for 1%, lost 4% to other tenants, and idled for 49%.
+A Kestrel sent 20 Mbit/s on average. The busiest sent 89 at 2,000 a second, 107 at 4,000 and 168 in the burst. Our cap was on each host, so a link of 100 Mbit/s for each node would have held it back above 2,000.
+
+**Why the last were last.** Of the last tenth to import at 2,000 a second, 93% were Ordos and 40% were on slow hosts. For 65% the block came late, and for 35% the import was slow. At 4,000 the import was slow for 78%.
+The slowest 1% of payments missed a slot: they waited 0.69 s for a block, and were otherwise like the rest.
+
+## What stands in the way
+
+| Gap, with trees | Measured | Limit | What might close it |
+|---|---|---|---|
+| Ordo's import and building, in series, at 4,000 offered | 103 and 147 ms, beside 130 of spreading, in a slot of 400. One slot in six is lost | About 20 | Less work for each payment. A lost slot doubles the next block, so the loss feeds itself |
+| Hubs that step down under load | 2,079 of an Ordo's losses of a parent | None | Keeping a role unless a quicker node can take it |
+| The wait for a block, p99 at 2,000 | 0.62 s | 0.49 | Shorter slots, which need the first row |
+| From the seal until half hold the block | 100 ms | 40 to 70 | Blocks still go by the mesh |
+| From two thirds importing to finality | 240 ms | 145 | Hops up and down the trees, and checking only a quorum |
+| Three validators on a host | At 4,000 offered, threads wait for a core as long as they run | | One to a host, which the largest cluster cannot give at eight cores each |
+
+## The rehearsal, and what went wrong
+
+It had 21 hosts. We gathered its records before the largest had arrived, and lost the wallets' figures. It did show the hosts: nine were slow, and a timing before the run hardly predicted which. One that had been quicker than the median then lost 60% of its cores throughout.
+So we did not try to replace slow hosts. The rehearsal took 34 core-hours, and each large run about 290. The two runs on one set of hosts took 440 together.
