@@ -1,6 +1,6 @@
 # Claims in Ordo, and their vectors
 
-[Claims](../../../spec/protocol/claims.md) (S13 to S18) and their form for pairs (G13) were written for Ordo from the text alone.
+[Claims](../../../spec/custody/claims.md) (S13 to S18) and their form for pairs (G13) were written for Ordo from the text alone.
 Kestrel passed the new script vectors at the first attempt, and the first 2,000 generated scripts had no mismatch.
 Those scripts seldom got a claim echoed: they had 63 admissions of a silent key. A later run found one mismatch, on who backs a key
 behind a waiting change of set. S16 had been amended since Ordo was written, and no vector covered that line. Comparing the two texts
