@@ -45,7 +45,8 @@ And each pass of sync read the disk for every peer whose Status was a block old,
 
 ## On 600 machines
 
-In one run of `many/limits.toml` at `ec684f29`, the logs of the 390 Ordos gave this. It was before a parent had to be timely.
+One run each of `many/limits.toml`, on the same hosts, gave an Ordo 1.10 cores and 830 packets a second with trees, and 1.31 and 2,370 on the mesh.
+The one with trees was of `ec684f29`, before a parent had to be timely. The logs of its 390 Ordos gave this.
 
 | Offered a second | 1,000 | 2,000 | 4,000 | Just after the burst of 8,000 |
 |---|---|---|---|---|
