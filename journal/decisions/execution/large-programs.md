@@ -51,8 +51,9 @@ A straight run used to add its fuel to a field of the instance. It now increment
 | A probation compiled the new code again, in the block | It takes the cache's, which began when the upgrade was scheduled. A block that enacted 4 MiB took 0.24 to 0.38 s |
 | A start, a rehearsal or the second run of a bad block would compile all of it | Each part of 16 KiB is compiled when it is first reached, and a node does the rest in the background |
 
-`lab bench compile` times the first call of 14 worst cases in a heap of 1 GB, by the clock. On three cores of that machine Kestrel took 1.0 to 4.4 s, and Ordo 1.0 to 2.7 s. While other work shared those cores, Kestrel took up to 8.4 s.
+`lab bench compile` times the first call of 14 worst cases in a heap of 1 GB, by the clock. On a quiet machine [one of Kestrel's 42 runs](../../../docs/results/programs.md#compiling) took over the 5 s that we aim for. While other work shared its cores, it took up to 8.4 s.
 With all of these changes, a transfer's two calls took 3.21 µs (3.12 to 3.36), against 3.20 (3.14 to 3.26) before, in five alternating runs with a stand-in host.
+We have no such comparison of whole blocks. The one attempt ran `lab bench import` beside two `lab bench compile`, and all three runs of the new build were stopped after 200 s with no output. We did not find why.
 
 The floor is far below: the x86-64 trial compiled its worst 4 MiB in 1.0 s. What remains is the JDK's class-file library, whose copying of instructions and stack maps are about 45% of the samples. Parts could be compiled side by side, which we did not try.
 
