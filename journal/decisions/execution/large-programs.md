@@ -53,7 +53,8 @@ A straight run used to add its fuel to a field of the instance. It now increment
 
 `lab bench compile` times the first call of 14 worst cases in a heap of 1 GB, by the clock. On a quiet machine [one of Kestrel's 42 runs](../../../docs/results/programs.md#compiling) took over the 5 s that we aim for. While other work shared its cores, it took up to 8.4 s.
 With all of these changes, a transfer's two calls took 3.21 µs (3.12 to 3.36), against 3.20 (3.14 to 3.26) before, in five alternating runs with a stand-in host.
-We have no such comparison of whole blocks. The one attempt ran `lab bench import` beside two `lab bench compile`, and all three runs of the new build were stopped after 200 s with no output. We did not find why.
+We have no such comparison of whole blocks. In the one attempt, `lab bench import --accounts 100000 --blocks 100 --paced 36` hung on the new build in all three runs. Run again alone, it failed with "the node did not author in slot 98", and with no wrong root.
+The changed program gives another genesis hash, and so another schedule, in which the lab skips slots 93 to 96 just before that turn. We think that the node then still listens (S6.2), while `ChainRun.isTurnToBuild` looks only at the block's own gap. That is not proven or mended. With `--seed 2` it passes.
 
 The floor is far below: the x86-64 trial compiled its worst 4 MiB in 1.0 s. What remains is the JDK's class-file library, whose copying of instructions and stack maps are about 45% of the samples. Parts could be compiled side by side, which we did not try.
 
