@@ -44,7 +44,14 @@ We first tried to do all that in the signer, by calling the log untrusted and re
 
 All of the 11 s was PBKDF2, at 600,000 iterations for each file's own salt. Files under one password gain nothing from different salts, since a guess that opens one opens all. They now share one, and each is still a file that OpenSSL and 0.2.0 read. Fewer iterations would have weakened them, and one file for all keys would have been a new format.
 
-These are local figures, on three cores of a machine with a load of over 50. The study's were on other shared cores, and the two were not alternated.
+On three cores of the quiet benchmark machine, with `7cca5b06` and `94a3fbb6` in turn, three times each:
+
+| With 100 keys | `7cca5b06` | Now | Aim |
+|---|---|---|---|
+| A start | 8.63, 8.99, 9.77 s | 1.48, 1.60, 1.50 s | 3 s: met |
+| `prove` | 8.30, 8.55, 8.29 s | 1.16, 1.18, 0.97 s | 1 s: missed |
+
+Each change's own gain is in local figures, on three cores of a machine with a load of over 50. The study's were on other shared cores, and the two were not alternated.
 
 | With 100 keys | Seconds |
 |---|---|

@@ -81,7 +81,7 @@ const fill = (id, ...children) => document.getElementById(id).replaceChildren(..
 const brief = (hex) => hex.slice(0, 10);
 let keyNames = {};
 const nameOf = (key) => keyNames[key] ?? brief(key);
-const namesOf = (keys) => keys.map(nameOf).join(", ");
+const namesOf = (keys) => keys.map((key) => brief(key) + (keyNames[key] ? ` (${keyNames[key]})` : "")).join(" ");
 const faint = (text) => make("p", { class: "faint" }, text);
 const chart = (height, ...shapes) => make("svg", { viewBox: `0 0 ${WIDTH} ${height}` }, ...shapes);
 const duration = (millis) => (millis < 1000 ? `${millis} ms` : `${(millis / 1000).toFixed(2)} s`);
