@@ -88,6 +88,7 @@ public final class KeysCommand {
     if (now != null) {
       now.logs().stream()
           .filter(each -> keys.contains(each.log().key()))
+          .filter(each -> each.retired() || history != null)
           .forEach(KeysCommand::warnOf);
     }
     warnIfUnencrypted(config);
