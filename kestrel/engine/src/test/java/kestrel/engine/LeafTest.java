@@ -119,6 +119,22 @@ class LeafTest {
   }
 
   @Test
+  void aParentThatOnlyShowsVotesIsNotReliedOn() {
+    PeerId parent = parent(0, Portion.ALL);
+    PeerId voter = story.member(1);
+    story.pass(100);
+
+    story.hear(voter, story.prevotes(0, 1, 2));
+    story.hear(parent, story.shown(1));
+    story.hear(voter, story.votes(VoteKind.PRECOMMIT, story.firstRound, 0, 1, 2));
+    story.verify();
+    story.pass(100);
+
+    assertThat(story.engine.consensus().position().round()).isEqualTo(2);
+    assertThat(toldTo(parent).isFed()).isFalse();
+  }
+
+  @Test
   void aSentryHandsItsValidatorsVoteToAParentThatDoesNotWantIt() {
     PeerId parent = parent(0, Portion.ALL);
     PeerId inner = other(1);
@@ -196,7 +212,6 @@ class LeafTest {
     story.hear(voter, story.prevotes(1));
     story.hear(parent, story.prevotes(0, 1, 2));
     story.verify();
-    story.pass(300);
     story.hear(parent, story.votes(VoteKind.PRECOMMIT, story.firstRound, 0, 1, 2));
     story.verify();
     story.pass(100);

@@ -126,17 +126,25 @@ public final class VoteGossip {
   }
 
   /**
-   * Whether the peer has sent this member's vote, or a quorum of its like. Its bitmap counts only
-   * for those that this node had shown it, since a bitmap costs a liar nothing.
+   * Whether the peer has sent this member's vote, or a quorum of its like. Bitmaps prove nothing.
    */
   public boolean hasSupplied(Peer peer, Ballot ballot, int member) {
+    return known.getOrDefault(peer, Map.of()).get(ballot) instanceof Known theirs
+        && covers(theirs.supplied, member);
+  }
+
+  /** Whether it need not, for what this node has shown it. */
+  public boolean isExcused(Peer peer, Ballot ballot, int member) {
     if (!(known.getOrDefault(peer, Map.of()).get(ballot) instanceof Known theirs)) {
       return false;
     }
-    BitSet all = (BitSet) theirs.has.clone();
-    all.and(theirs.shown);
+    BitSet all = (BitSet) theirs.shown.clone();
     all.or(theirs.supplied);
-    return all.get(member) || all.cardinality() >= context.currentSet().threshold();
+    return covers(all, member);
+  }
+
+  private boolean covers(BitSet members, int member) {
+    return members.get(member) || members.cardinality() >= context.currentSet().threshold();
   }
 
   public void receive(Peer peer, WantVotes want) {

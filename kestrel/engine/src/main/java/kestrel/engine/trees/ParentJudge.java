@@ -95,11 +95,10 @@ final class ParentJudge {
     all.forEach(parent -> conducts.computeIfAbsent(parent, _ -> new Conduct(context.now())));
     unfedMillis = context.place.isFed() ? unfedMillis : context.now();
     boolean isBusy = context.load.isLateNow();
-    checkSamples(isBusy);
     boolean hasRoundEnded = !position.equals(context.consensus.position());
+    checkSamples(isBusy, hasRoundEnded);
     if (hasRoundEnded) {
       position = context.consensus.position();
-      samples.clear();
       sampled.clear();
     }
     for (Peer parent : all) {
@@ -126,10 +125,11 @@ final class ParentJudge {
     return context.peers().stream().anyMatch(peer -> peer.heardMillis > laterMillis);
   }
 
-  private void checkSamples(boolean isBusy) {
+  /** Where rounds are quick no sample comes due, so at a round's end the rest can earn credit. */
+  private void checkSamples(boolean isBusy, boolean hasRoundEnded) {
     int asked = supply.takeAskedVotes();
     conducts.values().forEach(conduct -> conduct.late += isBusy ? 0 : asked);
-    while (!samples.isEmpty() && samples.getFirst().dueMillis <= context.now()) {
+    while (!samples.isEmpty() && (hasRoundEnded || samples.getFirst().dueMillis <= context.now())) {
       Sample sample = samples.removeFirst();
       if (!isHeld(sample)) {
         continue;
@@ -137,7 +137,9 @@ final class ParentJudge {
       conducts.forEach((parent, conduct) -> {
         if (votes.hasSupplied(parent, sample.ballot, sample.member)) {
           conduct.timely++;
-        } else if (!isBusy) {
+        } else if (!isBusy
+            && sample.dueMillis <= context.now()
+            && !votes.isExcused(parent, sample.ballot, sample.member)) {
           conduct.late++;
         }
       });
