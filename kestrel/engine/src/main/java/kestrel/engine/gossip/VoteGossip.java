@@ -188,7 +188,9 @@ public final class VoteGossip {
   public void sendSoon() {
     // A slow round would otherwise send each vote in a message of its own, and so get slower.
     long periodMillis = context.params.gossipMillis();
-    pushTimer.paced(context.load.stretch(Math.min(periodMillis / 25, MAX_PUSH_MILLIS)));
+    long pushMillis = Math.min(periodMillis / 25, MAX_PUSH_MILLIS);
+    // Children would take a longer pause for a failure (N17.1).
+    pushTimer.paced(context.place.children() > 0 ? pushMillis : context.load.stretch(pushMillis));
     summaryTimer.after(context.load.stretch(periodMillis * 2 / 5));
   }
 

@@ -1,5 +1,6 @@
 package kestrel.engine.trees;
 
+import kestrel.engine.peers.Load;
 import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.vote.Position;
 
@@ -11,11 +12,18 @@ final class Fitness {
   /** A process that has just started runs its code uncompiled. */
   private static final int WARM_UNITS = 8;
 
+  /**
+   * A rise in load strains every node at once, and each that gives up a role sends many to the
+   * mesh, which costs more. So it keeps its role this long. Children leave sooner if it is late.
+   */
+  private static final int STRAINED_UNITS = 4;
+
   private static final int LEAST_PAUSE_UNITS = 8;
   private static final int MOST_PAUSE_UNITS = 128;
 
   private final PeerContext context;
   private int soundUnits;
+  private int strainedUnits;
   private boolean hasTimeToSpare;
   private Position position = Position.ZERO;
   private long movedMillis = Long.MIN_VALUE / 2;
@@ -28,19 +36,22 @@ final class Fitness {
 
   /** Once in each U. Taking a role is harder than keeping one, so that roles do not flap. */
   void judge(boolean usesTrees) {
-    boolean isSound =
+    boolean isAble =
         usesTrees
             && !context.ownMembers().isEmpty()
             && context.consensus.areKeysAtWork()
-            && !context.consensus.isDiverged()
-            && !context.load.isShedding()
-            && context.load.waitMicros() < 1000 * context.params.gossipMillis() / 25;
-    soundUnits = isSound ? Math.min(WARM_UNITS, soundUnits + 1) : 0;
+            && !context.consensus.isDiverged();
+    long periodMicros = 1000 * context.params.gossipMillis();
+    boolean isStrained =
+        context.load.level() == Load.Level.BEHIND || context.load.waitMicros() >= periodMicros / 25;
+    strainedUnits = isStrained ? Math.min(STRAINED_UNITS, strainedUnits + 1) : 0;
+    soundUnits =
+        isAble && !isStrained && !context.load.isShedding()
+            ? Math.min(WARM_UNITS, soundUnits + 1)
+            : 0;
     boolean mayBegin =
-        soundUnits == WARM_UNITS
-            && isMoving()
-            && context.load.waitMicros() < 1000 * context.params.gossipMillis() / 100;
-    hasTimeToSpare = isSound && (hasTimeToSpare || mayBegin);
+        soundUnits == WARM_UNITS && isMoving() && context.load.waitMicros() < periodMicros / 100;
+    hasTimeToSpare = mayBegin || (hasTimeToSpare && isAble && strainedUnits < STRAINED_UNITS);
   }
 
   boolean hasTimeToSpare() {
