@@ -8,7 +8,6 @@ import { PAGE_BYTES, type HostName, type Module } from "./module.js";
 import { MAX_KEY_BYTES, type Overlay } from "./overlay.js";
 
 const MAX_PAGES = 256;
-const FIRST_PAGE_FUEL = 8000;
 const ADDED_PAGE_FUEL = 32_000;
 /** A call that has run out may go on for so much more before it aborts. It then does nothing that shows (P8). */
 const MAX_OWED_FUEL = 2 ** 18;
@@ -75,8 +74,9 @@ export class Machine {
   ) {
     this.memory = new WebAssembly.Memory({ initial: module.pages, maximum: MAX_PAGES });
     this.bytes = Buffer.from((this.buffer = this.memory.buffer));
-    this.firstFuel =
-      5000 + FIRST_PAGE_FUEL * module.pages + byteLength(module.data.map(({ bytes }) => bytes));
+    const { firstPageFuel, dataBytesPerFuel } = module.version;
+    const dataBytes = byteLength(module.data.map(({ bytes }) => bytes));
+    this.firstFuel = 5000 + firstPageFuel * module.pages + Math.floor(dataBytes / dataBytesPerFuel);
     const reach = module.data.reduce((most, it) => Math.max(most, it.offset + it.bytes.length), 0);
     this.image = Buffer.alloc(reach);
     for (const { offset, bytes } of module.data) this.image.set(bytes, offset);

@@ -1,10 +1,10 @@
 package kestrel.sandbox;
 
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -12,6 +12,8 @@ import java.util.List;
  * run out, the method stays in the interpreter, and a block takes tens of seconds. The weights were
  * fitted to random functions, and decide no result
  * (journal/bugs/fixed/large-function-stays-interpreted.md).
+ *
+ * <p>No unit takes over three bytes, so a method within the budget is also within the JVM's 65,535.
  */
 final class JitBudget {
   static final int PIECE = 2500;
@@ -27,21 +29,34 @@ final class JitBudget {
   private JitBudget() {}
 
   static boolean fits(List<CodeElement> method) {
-    long locals =
-        method.stream()
-            .filter(StoreInstruction.class::isInstance)
-            .map(store -> ((StoreInstruction) store).slot())
-            .distinct()
-            .count();
-    return method.stream().mapToInt(element -> cost(element, (int) locals)).sum() <= METHOD;
+    BitSet locals = new BitSet();
+    long cost = 0;
+    long waysOut = 0;
+    for (CodeElement element : method) {
+      cost += cost(element);
+      if (cost > METHOD) {
+        return false;
+      }
+      if (element instanceof Instruction instruction) {
+        switch (instruction.opcode().kind()) {
+          case STORE -> locals.set(((StoreInstruction) instruction).slot());
+          case BRANCH, TABLE_SWITCH -> waysOut += cost(instruction);
+          default -> {}
+        }
+      }
+    }
+    return cost + MOVE * waysOut * locals.cardinality() <= METHOD;
   }
 
-  static int cost(CodeElement element, int locals) {
-    return switch (element) {
-      case InvokeInstruction _ -> CALL;
-      case TableSwitchInstruction table -> table.cases().size() * (1 + MOVE * locals);
-      case BranchInstruction _ -> 1 + MOVE * locals;
-      default -> 1;
+  /** In a method with no locals to move. */
+  static int cost(CodeElement element) {
+    if (!(element instanceof Instruction instruction)) {
+      return 1;
+    }
+    return switch (instruction.opcode().kind()) {
+      case INVOKE -> CALL;
+      case TABLE_SWITCH -> ((TableSwitchInstruction) instruction).cases().size();
+      default -> instruction.opcode().isWide() ? 2 : 1;
     };
   }
 }

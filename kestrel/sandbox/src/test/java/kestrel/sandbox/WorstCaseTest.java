@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every valid program must compile. These are the ones that come nearest to the JVM's limits. */
 class WorstCaseTest {
-  private static final int ROOM = Limit.BODY_BYTES.most - 4;
-  private static final int LOCALS = Limit.LOCALS.most - 2;
+  private static final int ROOM = Limit.BODY_BYTES.most(Version.FIRST) - 4;
+  private static final int LOCALS = Limit.LOCALS.most(Version.FIRST) - 2;
 
   /** The first function that a test adds, which takes nothing and gives an {@code i32}. */
   private static final int SOURCE = new ModuleSource().nextFunction();
@@ -66,7 +66,8 @@ class WorstCaseTest {
       source.function("(JJ)I", LOCALS, shape.fill());
     }
     List<byte[]> files = compile(source);
-    assertThat(longestMethodBytes(files)).isLessThan(15 * Limit.BODY_BYTES.most + 1000);
+    assertThat(longestMethodBytes(files))
+        .isLessThan(15 * Limit.BODY_BYTES.most(Version.FIRST) + 1000);
     assertThat(files.stream().mapToInt(file -> file.length).sum()).isLessThan(4 << 20);
   }
 
@@ -78,7 +79,8 @@ class WorstCaseTest {
     source.function("()J", body.times(64, code().end()));
     List<byte[]> files = compile(source);
     int[] tables =
-        parse(files.getFirst()).methods().stream()
+        files.stream()
+            .flatMap(file -> parse(file).methods().stream())
             .flatMap(method -> method.code().orElseThrow().elementStream())
             .mapToInt(element ->
                 element instanceof TableSwitchInstruction table
@@ -138,10 +140,13 @@ class WorstCaseTest {
   }
 
   /** Loading has the JVM verify the classes too. */
-  private static List<byte[]> compile(ModuleSource source) {
-    ModuleCompiler compiler = new ModuleCompiler(WasmModule.parse(source.toBytes()));
-    compiler.load();
-    return compiler.classFiles();
+  static List<byte[]> compile(ModuleSource source) {
+    WasmModule module = WasmModule.parse(source.toBytes());
+    new ProgramLoader(module).loadAll();
+    ModuleCompiler compiler = new ModuleCompiler(module);
+    return compiler.units().stream()
+        .flatMap(unit -> compiler.compile(unit).values().stream())
+        .toList();
   }
 
   private static int longestMethodBytes(List<byte[]> files) {
