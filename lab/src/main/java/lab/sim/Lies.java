@@ -80,7 +80,9 @@ final class Lies {
     this.dice = world.dice;
     this.forges = dice.percent(25);
     for (Tag tag : SIMULATED_TAGS) {
-      percents.put(tag, dice.oneOf(0, 30, 100, 100));
+      if (tag != Tag.TREE || world.scenario.has(Fault.TREES)) {
+        percents.put(tag, dice.oneOf(0, 30, 100, 100));
+      }
     }
   }
 
