@@ -17,7 +17,7 @@ A model had compared these at 4,000 payments a second, with an Ordo three times 
 | Eight roots in each region, named by operators. Each node dials four | 0.94; 1.54 | A network must work with no settings. A root would have 100 callers, and both clients would need to dial |
 | One self-repairing tree in each region, with eager push and no dialling | Not modelled | About 5.7 hops on paper, and one stalled node delays a region |
 | Two tiers, with every hub a peer of all near hubs | Not modelled | Three hops, but about 3,700 messages a second at each hub on paper, and no bound where one region is large |
-| **Roots, hubs and leaves, with two parents each** | | Chosen: [N17](../../../spec/protocol/trees.md) |
+| **Roots, hubs and leaves, with two parents each** | | Chosen: [N17](../../../spec/network/trees.md) |
 
 It has five hops where the model's had four, since a vote rises through its parents. In return a leaf needs only to choose among its peers, so Ordo, whose main thread executes blocks, is only ever a leaf.
 Three levels with names cannot form a ring, and need no count of depth. A node lists only the roots that are its own peers, so nothing stale circulates.
