@@ -80,9 +80,7 @@ final class Lies {
     this.dice = world.dice;
     this.forges = dice.percent(25);
     for (Tag tag : SIMULATED_TAGS) {
-      if (tag != Tag.TREE || world.scenario.has(Fault.TREES)) {
-        percents.put(tag, dice.oneOf(0, 30, 100, 100));
-      }
+      percents.put(tag, dice.oneOf(0, 30, 100, 100));
     }
   }
 

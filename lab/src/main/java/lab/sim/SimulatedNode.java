@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -194,13 +193,8 @@ final class SimulatedNode {
     if (machine.isOld) {
       return Set.of();
     }
-    // Elsewhere they would seldom form, and their messages would change the runs that tests replay.
-    Set<Feature> all = EnumSet.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS);
-    if (world.scenario.has(Fault.TREES)) {
-      all.add(Feature.TREES);
-    }
     return (world.genesis.hash().w0() & 3) != 0 || machine.index % 3 != 0
-        ? all
+        ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS, Feature.TREES)
         : Set.of(Feature.ROLLS);
   }
 
