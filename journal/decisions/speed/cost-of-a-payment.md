@@ -50,6 +50,9 @@ That is one run of each. Two calls would do, but the count misleads: both `ident
 So the fences are the only large gain. [The results](../../../docs/results/member.md) have all the changes together.
 The simulator finishes after each event, so only the node's own tests and real networks run the shared pass.
 
+One thread for all trials might have lowered the highest rate, and a first pair of runs of `bin/lab bench rate --cores 3` on a crowded machine suggested it: 14,000 a second, against 17,100 at `aaa3bdf2b`.
+Run at the same time on the same cores, the two gave 9,300 and 8,100, for 167 and 173 µs. With and without that change alone, a payment took 135 and 132 µs. Sixteen cores were not run again.
+
 ## Measured, and not taken
 
 **The indexes cost about 9 µs and 380 bytes in the long run,** where short runs show 6 µs. The store alone took 16 million payments, once for each row, on a crowded machine. Tables hold the bodies too.
