@@ -29,5 +29,5 @@ Nor is the cause known of [two stalls on seed 2](../../../docs/results/fast.md#w
 
 **Why it is left.** A node now [bounds the wait](../../decisions/node/refusing-early.md), unless it is of 0.2.0 or is told to refuse nothing. Behind such a node the wait is the backlog over the authors' pace, and an era can end first, which P34 allows.
 
-**Test.** `fast/collapse.toml`, which is too long for `bin/test`. It has no expected failure of its own: a wait of minutes takes minutes to show, and the collapse behind it has [one](load-jump-never-recovers.md#refusing-before-validating).
+**Test.** `fast/collapse.toml`, which is too long for `bin/test`. It [passed its last run](../../decisions/node/steady-under-overload.md#blocks-follow-the-quorum), with a longest wait of 68 s. It has no expected failure of its own: a wait of minutes takes minutes to show, and the collapse behind it has [one](load-jump-never-recovers.md#refusing-before-validating).
 Nor can the unexplained run have one, since nobody can stage it again.

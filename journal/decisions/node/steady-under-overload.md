@@ -63,7 +63,8 @@ Authors built blocks of 94 and finalized one a second.
 | One run each, shared | Of 45,000, still waiting at 131 s | Blocks finalized by 70 s |
 |---|---|---|
 | Down to a sixteenth | 30,583 | 42 |
-| Never shrinking | 69 | 29 |
+| Never shrinking. It failed the checker, for a pause of 14 s | 69 | 29 |
+| Down to a quarter, an hour later, when the machine was less crowded. It passed | None from 96 s | About 120 |
 
 So small blocks buy some finality for a great deal of throughput. The quorum's limit alone would not do, since it acts only when a block is finalized. **A loaded node now stops at a quarter,** as that limit does.
 
