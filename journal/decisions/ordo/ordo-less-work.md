@@ -27,7 +27,7 @@ The floors are estimates, from the earlier pages.
 
 | Change | Why |
 |---|---|
-| **One cache of pages, in shared memory** (`shared-pages.ts`) | Each thread had its own buffers for the same pages, and each kept a whole block's slab alive. That was the rising memory. The validating thread's cache was small, so it read from LevelDB |
+| **One cache of pages, in shared memory** (`shared-pages.ts`) | Each thread had its own buffers for the same pages, and each kept a whole block's slab alive. That was most of the rising memory. The validating thread's cache was small, so it read from LevelDB |
 | **LevelDB compacts less** (`bin/build-leveldb`) | Its checksum uses the processor's instruction. Reads no longer hasten a compaction, and a table is written 64 kB at a time |
 | **Host functions cross into the instance less** | A payment allocates 39 times, and each charge read and set the fuel. An overlay also remembers its last keys, since 7.3 look-ups are of about 2 |
 | **An author has a deadline** | See below |
@@ -62,8 +62,27 @@ One thread cannot show what sharing gains, or compaction. Those show in the whol
 
 We took the inlining, and kept code without the larger generation. Those two halves were not timed apart. The lab failed the first run of the last two rows.
 
-**Memory,** on the full preset at 300 a second (`npm run feed`, one run each): after 240 s a validator had 732 MB and rising by 1.7 a second. It now has 508, and had 496 a minute earlier.
+**Memory,** on the full preset at 300 a second (`npm run feed`, one run each): after 240 s a validator had 732 MB, and rising by 1.7 a second. It now has 508.
 Of that the heaps are 200, the cache 32, and buffers that wait for a full collection about 120.
+**It has not stopped rising.** In a run of 348 s it went from 483 to 562 MB in two minutes, and ended at 536, while the node's thread's heap and buffers stayed level. That rest is not traced. Look first at `malloc`'s arenas.
+
+### Beside 0.2.0
+
+These are **local figures,** from a crowded machine, since the run on the quiet one failed to build. `7cca5b06` and `94a3fbb6` took turns, on seeds 6631 to 6633. The new one also has all other changes since, such as the relay trees.
+
+`bin/lab bench member --client ordo --keys 10 --cores 2 --rate 2000 --slot-millis 400 --warm-up-seconds 20 --seconds 16`
+
+| Blocks of 800 | 0.2.0 | New |
+|---|---|---|
+| Announcement to prevote, median ms | 192, 186, 155 | 50, 57, 61 |
+| Slowest | 335, 382, 270 | 74, 103, 107 |
+| Slot's start to announcement, median | 77, 96, 84 | 49, 49, 67 |
+| Left out of its blocks | 5%, 8%, none | None |
+| The node's thread, cores | 0.78, 0.82, 0.75 | 0.30, 0.33, 0.38 |
+| All threads | 1.21, 1.27, 1.19 | 1.01, 1.08, 1.22 |
+| Peak memory, MB | 390, 387, 389 | 723, 716, 713 |
+
+Neither missed a prevote or a turn. So the waits are a third of what they were, but the work is hardly less, and the memory is nearly double.
 
 ### A late author
 
