@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { isMainThread, Worker, workerData } from "node:worker_threads";
+import { PageCache } from "../src/chain/page-cache.js";
 import { memoryForPages, SharedPages } from "../src/chain/shared-pages.js";
 import { write24 } from "../src/core/bytes.js";
 import { EMPTY } from "../src/core/codec/scale.js";
@@ -35,6 +36,15 @@ test("a page that is pushed out is no longer found, and what was read of it stay
   pages.add(5, page(5));
   assert.deepEqual([entry, entryOf(pages, 1)], [Buffer.alloc(LENGTH, 1), undefined]);
   assert.equal(entryOf(pages, 2 ** 32 + 5), undefined);
+});
+
+test("an oversized page that is cached does not keep the rest of its block's pages alive", () => {
+  const cache = new PageCache(memoryForPages(4), new BigInt64Array(1), () => undefined);
+  const oversized = Buffer.alloc(2 ** 20, 7).subarray(0, PAGE_BYTES + 1);
+  cache.add(new Map([[1, oversized]]));
+  const place = { source: EMPTY as Buffer, at: 0 };
+  cache.entries(assert.fail).find(PAGE_BYTES, place);
+  assert.deepEqual([place.source, place.source.buffer.byteLength], [oversized, oversized.length]);
 });
 
 test("an entry is never mixed with the page that another thread writes over it", async (context) => {

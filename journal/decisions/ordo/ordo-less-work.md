@@ -63,8 +63,10 @@ One thread cannot show what sharing gains, or compaction. Those show in the whol
 We took the inlining, and kept code without the larger generation. Those two halves were not timed apart. The lab failed the first run of the last two rows.
 
 **Memory,** on the full preset at 300 a second (`npm run feed`, one run each): after 240 s a validator had 732 MB, and rising by 1.7 a second. It now has 508.
-Of that the heaps are 200, the cache 32, and buffers that wait for a full collection about 120.
-**It has not stopped rising.** In a run of 348 s it went from 483 to 562 MB in two minutes, and ended at 536, while the node's thread's heap and buffers stayed level. That rest is not traced. Look first at `malloc`'s arenas.
+We took that for level, and the executing thread's 110 MB of buffers for garbage. But in a run of 348 s those rose steadily to 168 MB, by 1.5 kB a payment, which is the size of a payment's pages.
+
+**That was a leak.** A block's pages come to the node's thread in one buffer, which is counted where it was made. The cache kept an oversized page as a view of that buffer, and weighed only the page. It now keeps a copy.
+In a run of 132 s those buffers stayed between 5 and 29 MB, where they had risen to 68. The process ended at 317 MB, and peaked at 365. **No longer run has been made since,** so we have not seen it level off.
 
 ### Beside 0.2.0
 

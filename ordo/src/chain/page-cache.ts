@@ -12,6 +12,13 @@ const CACHE_BYTES = 2 ** 24;
 export const PAGES = "page/";
 export const pageKey = (number: number) => PAGES + number.toString(16).padStart(10, "0");
 
+/** A view would keep all the pages of its block. */
+function apart(page: Buffer): Buffer {
+  const copy = Buffer.allocUnsafeSlow(page.length);
+  copy.set(page);
+  return copy;
+}
+
 export class PageCache {
   private readonly shared: SharedPages;
   /** Oversized pages by their numbers, and entries by their hashes. */
@@ -55,7 +62,7 @@ export class PageCache {
   }
 
   private keep(number: number, page: Buffer): Buffer {
-    if (page.length > PAGE_BYTES) this.others.obtain(number, () => page);
+    if (page.length > PAGE_BYTES) this.others.obtain(number, () => apart(page));
     else this.shared.add(number, page);
     return page;
   }
