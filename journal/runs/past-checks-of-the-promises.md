@@ -4,6 +4,85 @@ These were the pages of results, and "current", "today" and "latest" speak of th
 
 [The list of promises](../../docs/promises.md) is checked in two ways: by `bin/promises`, and by the lab's scenarios.
 
+## Version 0.2.0, from `2e2721c6` to `e0108730`
+
+**No run showed a fork, a differing root or a lost finalized block. One bug got honest keys slashed, and [one form of it lasts until a network has left 0.2.0](../../docs/known-issues.md#second-signatures).** The first table has every promise that broke.
+The runs were made on 9 January 2027, on one machine of 32 cores that other jobs mostly shared. Each covers none of the changes after its commit.
+
+### The verdicts
+
+"Held" speaks only of these runs, and often of only a part of a promise. [The known issues](../../docs/known-issues.md) and [the limits](../../docs/limits.md) break more promises than were staged here.
+
+| Broken | How | Today |
+|---|---|---|
+| P9, P15 | A quorum that had missed a change of set kept a replaced machine sealing | [Mended](../bugs/fixed/old-quorum-backs-replaced-machine.md): 3 of 3 held at `fababdae` |
+| P11, and so P20 and P69 | In the check before, a machine that was restored with its mirror lacked two votes | [A limit](../../docs/limits.md#signing) |
+| P16, P18 | `progress` was lower on an old or empty disk. The finalized height never fell | Open: `status-progress-goes-back` |
+| P21, P40, P82 | Stalls: after a standby restarted, after restores at a change of set, and after newcomers failed over. Some recoveries were late on crowded cores | Open: `restarted-standby-keeps-claim`, `restored-folder-forgets-handover`, `restored-next-set-never-lifts-bar`, `bar-holds-back-admission` |
+| P33, P65, P109 | Ordo gave out an accepted nonce, after one file of a restored backup was put back | [Mended](../bugs/fixed/mixed-journals-give-out-nonce.md) |
+| P37 | A node that was catching up said `invalid` after a rival was final elsewhere, twice | [A limit](../../docs/limits.md#payments) |
+| P42, P215 | A starved pair raised a false alarm, once | Open: `slow-shows-raise-false-alarm` |
+| P53 | `costly-programs` missed its bound | [Open](../bugs/open/costly-programs-miss-their-bound.md) |
+| P57, P103 | A damaged table aborted Ordo | [Mended](../bugs/fixed/damaged-table-aborts-ordo.md) |
+| P158 | In the check before, Ordo answered late on crowded cores | Open: `ordo-arrears` |
+| P174 | Ordo cut off clients that read slowly | [Mended](../bugs/open/ordo-cuts-off-slow-reader.md), but for one that is about 500 blocks behind |
+
+| Verdict | Promises |
+|---|---|
+| Held in the records | P1 to P4, P6 to P8, P10, P12, P17, P19, P22, P24 to P32, P34, P36, P38, P39, P45, P48, P49, P59, P61 to P63, P66, P72, P76, P167 to P171, P175 to P178, P180, P181 |
+| Held in directed runs | P46, P47, P51, P64, P67, P70, P71, P73, P100, P101, P105 to P107, P159, P172, P173, P188, P207, P220 |
+| Held in the check before, and not judged again | P14, P35, P44, P56, P74, P75, P78, P79, P85, P95, P99, P104, P114, P119, P124, P129, P136, P141, P157, P160, P161, P163 to P166, P179, P182, P183, P197, P201, P204, P208, P210, P216 |
+| Not exercised, or not judged one by one | P5, P13, P23, P41, P43, P50, P52, P54, P55, P58, P60, P68, P77, P80, P81, P83, P84, P86 to P94, P96 to P98, P102, P108, P110 to P113, P115 to P118, P120 to P123, P125 to P128, P130 to P135, P137 to P140, P142 to P156, P162, P184 to P187, P189 to P196, P198 to P200, P202, P203, P205, P206, P209, P211 to P214, P217 to P219, P221 to P230 |
+
+### The records
+
+At `2e2721c6`, a tester who wrote none of the code ran 4 Kestrels and 3 pruned Ordos under load, with wallet commands, three libraries and Subsquid. Nodes were killed, paused, cut off, wiped and upgraded, and lost power.
+Seeds 94001 and 94002 had slots of 1 s. Together they had 99,668 transactions and 42 acts of faults, and all 76,370 accepted payments that had to be finalized were.
+That tester's checker is not in this repository. It caught 16 of 16 planted lies, but none was planted in its checks of commands, libraries and light clients.
+
+The directed runs had pairs in a dispute across changes of set, slashing, key rotation, pinned sentries, delay and loss, a network that was half `5d4a5efb`, the operator's commands, and a payment from the installed archive.
+
+### The runs
+
+| Run | Commit | Seeds | Result |
+|---|---|---|---|
+| `bin/promises record --acts short` | `e0108730` | 410305 | Held |
+| The same, with `--preset fast` | `e0108730` | 410303 | **Failed** P25 once, by [the checker's mistake](../bugs/fixed/record-ignores-the-pace.md). The mended checker passes that record |
+| Both again | `2c5ff384` | 410307, 410303 | Held |
+| `bin/promises power-cuts` | `a7f6df4c` | 410301 | **Failed** after 40 s: [Ordo refused to export](../bugs/fixed/power-cut-erases-stamps.md). At `8961d977` it held through 149 cuts |
+| The same, and with `--preset fast` | `e0108730` | 410306, 410304 | Held through 252 cuts under load: 108 of a Kestrel, 99 of an Ordo and 45 of a signer. All 10,784 accepted transactions were kept |
+| The 106 cases that first showed earlier bugs | `a7f6df4c` to `e0108730` | | 102 held. **Broken:** `restarted-standby-keeps-claim`, on both clients. Two cannot be staged, since they pay only from the council's account, which `rehearse` does not count |
+| `bin/lab sim --runs 250`, every fourth with `--pairs` | `a7f6df4c` | 43001 to 43024 | No second signature in 6,000 runs. 11 **failed** on deadlines, all of known kinds |
+| `bin/attack false-invalid` | `1c7f7825` | 3301 | Withstood, with [its honest user mended](../bugs/fixed/false-invalid-blames-woken-node.md) |
+
+These were not repeated, and stand as in [the check before](#9-january-2027-from-c66272a4-to-f01af494): 6.38 million transactions and 100,000 hot programs with no difference between the clients, the other 47 attacks, and the scenarios of overload, disks, clocks, divergence and switching.
+
+The scenarios are in `lab/scenarios`. Each has 8 cores unless it says otherwise.
+
+| Scenario | Commit | Seeds | Result |
+|---|---|---|---|
+| `many/fast-one-machine`, on 32 cores | `c66272a4`, then `2e2721c6` | 3103, then 4101 and 4102 | No violation. 4101 **missed** its p99 of 1.8 s with 2.0, beside other jobs |
+| `many/whole-one-machine`, on 16 cores | `c66272a4`, `a7f6df4c`, `9764a1e1` | 3104, 4111, 4112 | No violation. 4112 **missed** its 12 s to resume with 13.2, while the other cores were busy. We did not trace this |
+| `rolling-upgrade-5d4a5efb` | `a7f6df4c` | 4301 | Passed |
+| `deep-reorg`, `upgrade-during-restarts` | `9764a1e1`, `e0108730` | 4302, 4303 | Passed |
+| `stake`, `pairs-signer`, `pairs-failover` | `2e2721c6` | 4201, 4202, 4206 | Passed |
+| `pairs-crash`, `pairs-disagree` | `2e2721c6` | 4203, 4204 | No violation, but **missed** a p99: 16.1 and 14.5 s against 9 with every Kestrel down, and 15.2 against 15. Those bounds were [met on 28 cores](../../docs/results/pairs.md), and we did not trace this |
+| `all-faults` | `e0108730` | 3204 | Passed, with [a flood that tips](../bugs/open/all-faults-misses-price.md). On shared cores it took 23.1 s to resume, against 23 |
+| `crash-loop` | `f01af494` | 3207 | **Failed:** [15.9 s to resume](../bugs/open/cold-starts-miss-resumption.md), against 13. `5d4a5efb` took 15.4 |
+
+Neither check ran the floods' scenarios, `hostile-peers`, `led-restart`, `evicted-handover`, or the record with all its acts.
+
+### What the mends cost
+
+`bin/lab run lab/scenarios/regions-14.toml --seed 4401 --set 'run.duration="150 s"'` ran three times at each commit, in turns, on 12 cores of an idle machine. These are medians and ranges.
+
+| | `5d4a5efb` | `a7f6df4c` |
+|---|---|---|
+| p99 from submitting to finality | 6.69 s (6.67 to 6.69) | 6.69 s (6.68 to 6.71) |
+| CPU of the whole run | 674 s (673 to 693) | 651 s (646 to 687) |
+
+That load hides what programs lose [without the optimizing compiler](../bugs/open/hot-program-gives-wrong-root.md#cost).
+
 ## 9 January 2027, from `c66272a4` to `f01af494`
 
 **No run showed a fork, a differing root or a lost finalized block. One got an honest key slashed, by a bug that is now mended.** The first table has every promise that broke.
