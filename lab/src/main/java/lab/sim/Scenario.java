@@ -36,6 +36,15 @@ record Scenario(
   private static final List<Fault> LIARS =
       List.of(Fault.MANY_HOPS, Fault.STRANGERS, Fault.TRAITORS);
 
+  /**
+   * Named alone, these come on top of those that are drawn, since it is meeting them that matters.
+   */
+  private static final List<Fault> ON_TOP = List.of(Fault.KEY_CHANGES, Fault.TREES);
+
+  /** Those that decide who is connected to whom, or how many there are. */
+  private static final List<Fault> LAYOUTS =
+      List.of(Fault.MANY_HOPS, Fault.FEW_PLACES, Fault.ELECTIONS);
+
   /** The last machines of a run that has them. */
   static final int SENTRIES = 3;
 
@@ -128,12 +137,16 @@ record Scenario(
 
   /** Whether nothing is wrong but that some peers lie. */
   boolean hasOnlyLiars() {
-    return (has(Fault.STRANGERS) || has(Fault.TRAITORS)) && LIARS.containsAll(faults);
+    return (has(Fault.STRANGERS) || has(Fault.TRAITORS)) && LIARS.containsAll(besidesTrees());
+  }
+
+  private List<Fault> besidesTrees() {
+    return faults.stream().filter(fault -> fault != Fault.TREES).toList();
   }
 
   /** Whether nothing is wrong but that a key runs twice. */
   boolean hasOnlyTwins() {
-    return has(Fault.TWINS) && List.of(Fault.TWINS, Fault.MANY_HOPS).containsAll(faults);
+    return has(Fault.TWINS) && List.of(Fault.TWINS, Fault.MANY_HOPS).containsAll(besidesTrees());
   }
 
   boolean hasWrongClocks() {
@@ -143,7 +156,8 @@ record Scenario(
   /** Whether nothing is wrong but the clocks, and perhaps that some members lie. */
   boolean hasOnlyWrongClocks() {
     return hasWrongClocks()
-        && faults.stream().allMatch(fault -> CLOCKS.contains(fault) || fault == Fault.TRAITORS);
+        && besidesTrees().stream()
+            .allMatch(fault -> CLOCKS.contains(fault) || fault == Fault.TRAITORS);
   }
 
   /**
@@ -151,10 +165,12 @@ record Scenario(
    * @param without faults that it must not have
    */
   static Scenario draw(Dice dice, List<Fault> only, List<Fault> without) {
-    // Named alone, it comes on top of those that are drawn, since it is meeting them that matters.
-    boolean areDrawn = only.stream().allMatch(Fault.KEY_CHANGES::equals);
+    boolean areDrawn = ON_TOP.containsAll(only);
     List<Fault> drawn =
         areDrawn ? Stream.concat(someFaults(dice).stream(), only.stream()).toList() : only;
+    if (only.contains(Fault.TREES)) {
+      drawn = drawn.stream().filter(fault -> !LAYOUTS.contains(fault)).toList();
+    }
     return draw(dice, drawn.stream().filter(fault -> !without.contains(fault)).toList());
   }
 
@@ -180,7 +196,7 @@ record Scenario(
     return Arrays.stream(Fault.values())
         .filter(fault ->
             fault != Fault.SENTRIES
-                && fault != Fault.KEY_CHANGES
+                && !ON_TOP.contains(fault)
                 && dice.percent(fault.percent(percent)))
         .toList();
   }
@@ -195,6 +211,9 @@ record Scenario(
   }
 
   static Scenario draw(Dice dice, List<Fault> faults) {
+    if (faults.contains(Fault.TREES)) {
+      return withTrees(dice, faults);
+    }
     boolean elects = faults.contains(Fault.ELECTIONS);
     // Members keep places for one another, so places are shortest where members are fewest.
     int smallestSet =
@@ -231,6 +250,25 @@ record Scenario(
         isCramped ? 4 : 25,
         isCramped ? 1 : 10,
         isCramped || (!isSparse && dice.percent(80)),
+        dice.percent(10));
+  }
+
+  /** N17: so many members and so few places that no node has a quorum among its peers. */
+  private static Scenario withTrees(Dice dice, List<Fault> faults) {
+    int smallestSet = dice.oneOf(16, 19, 22);
+    int changeEvery = dice.oneOf(0, 0, 20);
+    int validators = smallestSet + (changeEvery == 0 ? 0 : dice.nextInt(3));
+    return new Scenario(
+        ChainParams.preset(4000, dice.oneOf(1200, 3000, 6000)),
+        roles(dice, faults, validators, (smallestSet - 1) / 3),
+        validators,
+        smallestSet,
+        changeEvery,
+        (int) dice.between(50, 100),
+        faults,
+        6,
+        2,
+        true,
         dice.percent(10));
   }
 

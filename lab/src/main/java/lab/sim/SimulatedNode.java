@@ -47,6 +47,7 @@ import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Roll;
 import kestrel.protocol.wire.Status;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Words;
 import kestrel.signer.HighSlotFile;
 import kestrel.signer.KeyChange;
@@ -127,6 +128,7 @@ final class SimulatedNode {
         machine.signer == null
             ? new Engine(start, settings(), random)
             : new Engine(start, settings(), random, RemoteKeys.forNode(machine.identity));
+    engine.consensus().explainTo(new TreeCounts(world, machine));
     this.highSlot = new HighSlotFile(machine.log);
     engine.restore(highSlot.read());
     chain.unfinalized().forEach(block -> engine.restore(block.header(), block.body() != null));
@@ -192,13 +194,14 @@ final class SimulatedNode {
       return Set.of();
     }
     return (world.genesis.hash().w0() & 3) != 0 || machine.index % 3 != 0
-        ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS)
+        ? Set.of(Feature.ROLLS, Feature.WORDS, Feature.PINGS, Feature.TREES)
         : Set.of(Feature.ROLLS);
   }
 
   private boolean knows(Message message) {
     return switch (message) {
       case Words _ -> features().contains(Feature.WORDS);
+      case Tree _ -> features().contains(Feature.TREES);
       case Roll _ -> features().contains(Feature.ROLLS);
       default -> true;
     };

@@ -17,8 +17,11 @@ import kestrel.engine.Engine;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
+import kestrel.engine.api.ParentLoss;
+import kestrel.engine.api.Reasons;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StartState;
+import kestrel.engine.api.TreePlace;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Body;
@@ -37,15 +40,17 @@ import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Missing;
 import kestrel.protocol.wire.PeerId;
+import kestrel.protocol.wire.Tree;
 import kestrel.protocol.wire.Votes;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import lab.Dice;
 import lab.sim.ChainDisk;
 import lab.sim.scale.Processor.Worker;
+import org.jspecify.annotations.Nullable;
 
 /** One node: the real engine and signer, with each effect taking the time that it would. */
-final class TimedNode {
+final class TimedNode implements Reasons {
   final int index;
   final Address address;
   final Key identity;
@@ -63,8 +68,11 @@ final class TimedNode {
   private final Map<Transaction, Long> submittedMicros = new HashMap<>();
   private final Map<Hash, Integer> hops = new HashMap<>();
   private final Set<Hash> built = new HashSet<>();
+  private final Map<PeerId, Tree> told = new HashMap<>();
+  private final Set<PeerId> roots = new HashSet<>();
   private long tickMillis = Long.MAX_VALUE;
   private boolean isOffline;
+  private TreePlace place = TreePlace.NOWHERE;
 
   TimedNode(Cluster cluster, int index, List<byte[]> seeds, Dice dice) throws SignerException {
     this.cluster = cluster;
@@ -85,8 +93,8 @@ final class TimedNode {
             null,
             signer.peerProofs(identity),
             Cluster.BOOT_NODES,
-            25,
-            10,
+            cluster.conditions.maxPeers,
+            cluster.conditions.maxPeers * 2 / 5,
             true,
             false);
     this.engine =
@@ -103,6 +111,47 @@ final class TimedNode {
                 true),
             settings,
             new SplittableRandom(dice.hash().w0()));
+    engine.consensus().explainTo(this);
+  }
+
+  @Override
+  public void placed(TreePlace latest) {
+    place = latest;
+  }
+
+  @Override
+  public void lostParent(ParentLoss why, String address) {
+    meter.count("parents lost: " + why, 1);
+  }
+
+  TreePlace place() {
+    return place;
+  }
+
+  private void send(PeerId peer, Message message) {
+    if (message instanceof Tree tree) {
+      told.put(peer, tree);
+    }
+    if (!(treachery() instanceof Treachery treachery && isInTreeWith(peer))) {
+      uplink.send(peer, message);
+    } else if (treachery.spoil(message, cluster.conditions.validators) instanceof Message spoilt) {
+      timeline.at(timeline.now() + treachery.delayMicros(spoilt), () -> uplink.send(peer, spoilt));
+    }
+  }
+
+  private boolean isInTreeWith(PeerId peer) {
+    Tree ours = told.getOrDefault(peer, Tree.NONE);
+    return ours.gives() != Tree.Portion.NOTHING
+        || ours.takes() != Tree.Portion.NOTHING
+        || (ours.role() == Tree.Role.ROOT && roots.contains(peer));
+  }
+
+  private @Nullable Treachery treachery() {
+    return switch (place.role()) {
+      case LEAF -> null;
+      case HUB -> meter.isOn ? cluster.conditions.hubs : null;
+      case ROOT -> meter.isOn ? cluster.conditions.roots : null;
+    };
   }
 
   int peerCount() {
@@ -146,6 +195,8 @@ final class TimedNode {
     switch (message) {
       case Announce announce -> hops.putIfAbsent(announce.header().hash(), itsHops);
       case Votes votes -> meter.count("vote signatures in", votes.signatures().size());
+      case Tree tree when tree.role() == Tree.Role.ROOT -> roots.add(received.peer());
+      case Tree _ -> roots.remove(received.peer());
       case Missing _ -> meter.count("blocks with gaps", 1);
       case Blocks blocks ->
           meter.count(
@@ -183,7 +234,8 @@ final class TimedNode {
       processor.run(
           Worker.CONSENSUS,
           Costs.EVENT,
-          () -> drive(new Event.Tick(timeline.now() / 1000 - dueMillis)));
+          () ->
+              drive(new Event.Tick(timeline.now() / 1000 - dueMillis + cluster.latenessOf(index))));
     }
   }
 
@@ -191,7 +243,7 @@ final class TimedNode {
     switch (effect) {
       case Effect.Vet _ -> {}
       case Effect.Pause _ -> meter.count("paused", 1);
-      case Effect.Send(PeerId peer, Message message) -> uplink.send(peer, message);
+      case Effect.Send(PeerId peer, Message message) -> send(peer, message);
       case Effect.Dial(Address to, _, _) -> uplink.dial(cluster.nodeAt(to));
       case Effect.Disconnect(PeerId peer, String reason, boolean misbehaved) -> {
         meter.count((misbehaved ? "punished: " : "disconnected: ") + reason, 1);

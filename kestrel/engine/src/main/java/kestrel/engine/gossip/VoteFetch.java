@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.peers.Misbehaviour;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
@@ -58,12 +59,15 @@ public final class VoteFetch {
   private final Consensus consensus;
   private final VoteSources sources;
   private final GatheredRound gathered;
+  private final Supply supply;
   private final VerificationQueue<Vote> unchecked;
   private final Timer timer;
   private final Timer forgetTimer;
   private final Map<Stage, Search> searches = new LinkedHashMap<>();
 
-  public VoteFetch(PeerContext context, VoteSources sources, GatheredRound gathered) {
+  public VoteFetch(
+      PeerContext context, VoteSources sources, GatheredRound gathered, Supply supply) {
+    this.supply = supply;
     this.gathered = gathered;
     this.context = context;
     this.consensus = context.consensus;
@@ -142,8 +146,12 @@ public final class VoteFetch {
     claim.shown.or(have);
     claim.settled.or(included);
     // Nobody else is asked while these are checked. A forger pays with its connection.
+    boolean isAwaited = !news.isEmpty() && context.place.parents() > 0 && isAwaited(ballot);
     for (Vote vote : news) {
       int member = context.currentSet().indexOf(vote.voter());
+      if (isAwaited && peer.isVetted() && peer.equals(search.asked[member])) {
+        supply.fetchedVote();
+      }
       search.asked[member] = null;
       search.sinceMillis[member] = context.now();
     }
@@ -222,6 +230,15 @@ public final class VoteFetch {
     search.asked[member] = peer;
     search.sinceMillis[member] = context.now();
     return true;
+  }
+
+  private boolean isAwaited(Ballot ballot) {
+    return !consensus.position().isAfter(ballot.position())
+        && consensus.heldVotes(ballot.position().round()).stream()
+                .filter(held -> held.ballot().kind() == ballot.kind())
+                .mapToInt(TargetVotes::size)
+                .sum()
+            < context.currentSet().threshold();
   }
 
   private boolean isWorthAsking(Position at) {

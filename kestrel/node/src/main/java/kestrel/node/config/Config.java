@@ -39,6 +39,7 @@ public record Config(
     Validator validator,
     Serving serving,
     List<Key> shadowed,
+    @Nullable Path keyNames,
     Storage storage,
     PoolLimits pool,
     int threads) {
@@ -54,6 +55,7 @@ public record Config(
       int maxPeers,
       int validatorPeers,
       boolean discovery,
+      boolean trees,
       boolean followVotes) {
 
     /** Where a node that knows nothing yet can begin. */
@@ -83,6 +85,7 @@ public record Config(
           table.number("max_peers", 25, 1, 1_000),
           table.number("validator_peers", 10, 1, 100),
           table.flag("discovery", true) && !pinnedOnly,
+          table.flag("trees", true),
           // On, a full node always receives votes, so `status` can say whose are missing. Off,
           // since that costs it a validator's traffic of votes, and justifications are enough for
           // it to finalize. Neither gain nor cost was measured on a full node. Turn it on for a
@@ -393,6 +396,7 @@ public record Config(
         // moving a validator to Kestrel. Its gain was not measured. See
         // journal/decisions/signing/switching-and-shadowing.md.
         root.table("shadow").keys("keys"),
+        root.optionalPath("key_names"),
         Storage.from(root.table("storage")),
         poolLimits(root.table("pool"), rpc),
         root.number("threads", Runtime.getRuntime().availableProcessors(), 1, 1_024));
