@@ -73,11 +73,11 @@ class LeafTest {
 
   @Test
   void onceFedItKeepsThreeWitnessesAndQuietsTheRestButThoseThatAsk() {
-    List<PeerId> others = List.of(other(1), other(2), other(3), other(4), other(5));
-    beFed();
+    PeerId voter = story.peer(CLIENT, PeerStory.identity(2), null, story.members.get(1));
+    List<PeerId> others = List.of(voter, other(1), other(2), other(3), other(4));
+    beFed(voter);
 
-    // The member whose prevote was the sample may be the third.
-    assertThat(others).filteredOn(peer -> !toldTo(peer).isQuiet()).hasSizeBetween(2, 3);
+    assertThat(others).filteredOn(peer -> !toldTo(peer).isQuiet()).hasSize(3);
     assertThat(others).allMatch(peer -> wantedOf(peer).members().equals(MemberMask.NOBODY));
     assertThat(others).allMatch(peer -> wantedOf(peer).offers() != toldTo(peer).isQuiet());
 
@@ -90,7 +90,7 @@ class LeafTest {
   @Test
   void aSilentParentIsDroppedForTheMeshAndNotAskedAgainSoon() {
     PeerId other = other(1);
-    PeerId parent = beFed();
+    PeerId parent = beFed(story.member(1));
 
     story.pass(400);
     story.hear(other, story.atGenesis);
@@ -106,7 +106,7 @@ class LeafTest {
   @Test
   void aRoundThatStandsStillBringsTheMeshBackThoughTheParentTalks() {
     PeerId other = other(1);
-    PeerId parent = beFed();
+    PeerId parent = beFed(story.member(1));
 
     for (int i = 0; i < 41; i++) {
       story.hear(parent, hub(Portion.ALL));
@@ -204,9 +204,8 @@ class LeafTest {
   }
 
   /** A peer's own prevote comes, the parent brings the whole round in time, and the round ends. */
-  private PeerId beFed() {
+  private PeerId beFed(PeerId voter) {
     PeerId parent = parent(0, Portion.ALL);
-    PeerId voter = story.member(1);
     story.hear(voter, story.atGenesis);
     story.pass(100);
     story.hear(voter, story.prevotes(1));
