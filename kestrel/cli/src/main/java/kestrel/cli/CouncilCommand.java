@@ -11,7 +11,7 @@ import kestrel.crypto.Key;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.rpc.Ss58;
-import kestrel.sandbox.Version;
+import kestrel.sandbox.ModuleVersion;
 import kestrel.wallet.Call;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,7 @@ public final class CouncilCommand {
       throw new OperatorError("--at must be a block's number");
     }
     byte[] program = checked(code, sender);
-    if (Version.of(program) == Version.FIRST) {
+    if (ModuleVersion.of(program) == ModuleVersion.FIRST) {
       sender.send(new Call.Upgrade(program, at));
       return;
     }

@@ -9,7 +9,7 @@ import java.util.Map;
 final class Declarations {
   static final int NO_TABLE = -1;
 
-  final Version version;
+  final ModuleVersion version;
   final List<FunctionType> types = new ArrayList<>();
   final List<HostFunction> imports = new ArrayList<>();
   final List<FunctionType> functions = new ArrayList<>();
@@ -20,7 +20,7 @@ final class Declarations {
 
   int tableSize = NO_TABLE;
 
-  Declarations(Version version) {
+  Declarations(ModuleVersion version) {
     this.version = version;
   }
 }

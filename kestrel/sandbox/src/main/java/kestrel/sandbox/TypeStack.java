@@ -25,12 +25,12 @@ final class TypeStack {
   }
 
   private final WasmReader in;
-  private final Version version;
+  private final ModuleVersion version;
   private final List<@Nullable ValueType> operands = new ArrayList<>();
   private final List<Scope> scopes = new ArrayList<>();
   private int maxHeight;
 
-  TypeStack(WasmReader in, Version version) {
+  TypeStack(WasmReader in, ModuleVersion version) {
     this.version = version;
     this.in = in;
   }

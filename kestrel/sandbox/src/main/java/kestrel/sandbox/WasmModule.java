@@ -89,7 +89,7 @@ public final class WasmModule {
     return List.copyOf(customSections.keySet());
   }
 
-  Version version() {
+  ModuleVersion version() {
     return declared.version;
   }
 

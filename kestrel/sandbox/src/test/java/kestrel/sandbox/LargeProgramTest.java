@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** P13, where it meets the JVM's limits. The spec's vectors have the rest. */
 class LargeProgramTest {
-  private static final int MODULE_BYTES = Limit.MODULE_BYTES.most(Version.SECOND);
+  private static final int MODULE_BYTES = Limit.MODULE_BYTES.most(ModuleVersion.SECOND);
 
   private final ModuleSource source = new ModuleSource().marked();
 

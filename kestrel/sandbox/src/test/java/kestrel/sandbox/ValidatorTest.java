@@ -36,8 +36,8 @@ class ValidatorTest {
   void everyLimitMayBeReachedButNotPassed(Limit limit) {
     IntFunction<byte[]> module = size -> moduleOfSize(limit, size);
     assertThatNoException()
-        .isThrownBy(() -> Program.compile(module.apply(limit.most(Version.FIRST))));
-    assertThat(flawOf(module.apply(limit.most(Version.FIRST) + 1))).isEqualTo(Flaw.LIMIT);
+        .isThrownBy(() -> Program.compile(module.apply(limit.most(ModuleVersion.FIRST))));
+    assertThat(flawOf(module.apply(limit.most(ModuleVersion.FIRST) + 1))).isEqualTo(Flaw.LIMIT);
   }
 
   @Test

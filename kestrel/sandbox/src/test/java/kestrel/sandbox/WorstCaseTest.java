@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every valid program must compile. These are the ones that come nearest to the JVM's limits. */
 class WorstCaseTest {
-  private static final int ROOM = Limit.BODY_BYTES.most(Version.FIRST) - 4;
-  private static final int LOCALS = Limit.LOCALS.most(Version.FIRST) - 2;
+  private static final int ROOM = Limit.BODY_BYTES.most(ModuleVersion.FIRST) - 4;
+  private static final int LOCALS = Limit.LOCALS.most(ModuleVersion.FIRST) - 2;
 
   /** The first function that a test adds, which takes nothing and gives an {@code i32}. */
   private static final int SOURCE = new ModuleSource().nextFunction();
@@ -67,7 +67,7 @@ class WorstCaseTest {
     }
     List<byte[]> files = compile(source);
     assertThat(longestMethodBytes(files))
-        .isLessThan(15 * Limit.BODY_BYTES.most(Version.FIRST) + 1000);
+        .isLessThan(15 * Limit.BODY_BYTES.most(ModuleVersion.FIRST) + 1000);
     assertThat(files.stream().mapToInt(file -> file.length).sum()).isLessThan(4 << 20);
   }
 

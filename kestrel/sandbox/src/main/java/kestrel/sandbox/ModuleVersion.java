@@ -3,7 +3,7 @@ package kestrel.sandbox;
 import java.util.Arrays;
 
 /** The two kinds of program. {@link Limit} has their sizes. */
-public enum Version {
+public enum ModuleVersion {
   /** P1 to P11. */
   FIRST(new byte[] {0, 'a', 's', 'm', 1, 0, 0, 0}, 16, 16_384, 8000, 1),
 
@@ -26,7 +26,7 @@ public enum Version {
   private final long pageFuel;
   private final int dataBytesPerFuel;
 
-  Version(
+  ModuleVersion(
       byte[] preamble, int maxInitialPages, int stackLimit, long pageFuel, int dataBytesPerFuel) {
     this.maxInitialPages = maxInitialPages;
     this.preamble = preamble;
@@ -36,7 +36,7 @@ public enum Version {
   }
 
   /** The rules by which this code is judged, whether or not it is valid. */
-  public static Version of(byte[] code) {
+  public static ModuleVersion of(byte[] code) {
     return SECOND.begins(code) ? SECOND : FIRST;
   }
 
