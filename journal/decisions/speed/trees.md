@@ -91,10 +91,7 @@ Simulated, once each, with 60 validators of 12 peers at 150 a second, for the 12
 ## What other dice found
 
 The trees' messages take throws of the simulator's dice, so every numbered run is now another run, also those that tests replay. `6f80a721d` tried to bring the old ones back, by giving the feature only to runs of `--only trees`.
-There, `bin/lab sim --seed 1` breaks "durable before sent" in runs 12 and 239, with no trees in either. We took that commit's change back, so CI does not play those two runs, and **the finding is open**.
-
-In run 12 a node lost its chain, and was still finalizing its way back to its saved F when its key signed a pass. It saved no rounds first, and S3.2 says that it saves nothing then, and may still sign. The key's own log was written.
-So the check demands more than the spec, or the spec allows too much. We did not decide which, and did not trace run 239, whose vote is a pass too.
+There, `bin/lab sim --seed 1` breaks "durable before sent" in runs 12 and 239, with no trees in either. We took that commit's change back, so CI does not play those two runs. They showed [a real fault](../../bugs/fixed/pass-with-unsaved-rounds.md), which is mended.
 
 ## A pause that was not the network's
 

@@ -225,11 +225,12 @@ public final class Finalizer {
   /**
    * F10: whether votes need not wait while F is being stored. That is so unless a move that is due
    * could change who may sign, by a new set or an echo, or would move the head, or the node might
-   * have to stop.
+   * have to stop. Nor is it while the rounds cannot be saved (S3.2).
    */
   public boolean isMoveRoutine() {
     return !tree.hasRejected()
         && !expiry.hasExpired()
+        && !votes.isBelowSaved()
         && next() instanceof LiveBlock due
         && tree.head().isAtOrAbove(due)
         && due.chain().stream()

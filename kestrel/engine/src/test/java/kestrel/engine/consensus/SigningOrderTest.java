@@ -16,6 +16,7 @@ import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,27 @@ class SigningOrderTest {
     story.at(story.now + 4 * Story.T);
 
     assertThat(story.cast).hasSize(cast);
+  }
+
+  @Test
+  void norWhileALostChainIsFinalizedAgainSinceNoRoundsCouldBeSaved() {
+    Story story = new Story(4, 0);
+    story.finalizeNextSlot();
+    story.finalizeNextSlot();
+    Header voted = story.nextBlock();
+    story.slowDown(Effect.Finalize.class::isInstance);
+    story.restartWithoutChain();
+    assertThat(story.unanswered()).singleElement().isInstanceOf(Effect.Finalize.class);
+    story.effects.clear();
+
+    Ballot precommit = new Ballot(story.node.position(), PRECOMMIT, voted.id());
+    story.parts.writes().queue(new SigningRequest.Cast(story.set.member(0), precommit));
+    story.settle();
+    assertThat(story.effects).noneMatch(SigningOrderTest::isWrite);
+
+    story.finishOne();
+    assertThat(story.effects.stream().filter(SigningOrderTest::isWrite).limit(2))
+        .hasExactlyElementsOfTypes(Effect.Persist.class, Effect.Sign.class);
   }
 
   @Test
