@@ -73,6 +73,14 @@ public final class Store implements AutoCloseable {
   private final List<Runnable> closers = new ArrayList<>();
 
   private Store(StoreFolder folder, StoreOptions options, Consumer<Store> ifStateless) {
+    this(folder, options, folder.chain().toFile()::getUsableSpace, ifStateless);
+  }
+
+  private Store(
+      StoreFolder folder,
+      StoreOptions options,
+      LongSupplier freeBytes,
+      Consumer<Store> ifStateless) {
     folder.claim();
     try {
       chain = new RocksDatabase(folder.chain(), options.withDirectReads(false));
@@ -95,8 +103,7 @@ public final class Store implements AutoCloseable {
       closers.add(rows::close);
       states = new StateStore(stateDatabase, rows, blocks, folder);
       closers.add(states::close);
-      upkeep =
-          new BlockUpkeep(chain, blocks, states, options, folder.chain().toFile()::getUsableSpace);
+      upkeep = new BlockUpkeep(chain, blocks, states, options, freeBytes);
       closers.add(upkeep::close);
       if (isStateless()) {
         folder.claim();
@@ -186,6 +193,11 @@ public final class Store implements AutoCloseable {
       Path folder, StoreOptions options, Function<StateLoader, Header> firstState) {
     return new Store(
         new StoreFolder(folder), options, store -> store.loadGenesis(folder, firstState));
+  }
+
+  /** Opens a folder that holds a chain, as if its disk had so much left. */
+  static Store reopen(Path folder, StoreOptions options, LongSupplier freeBytes) {
+    return new Store(new StoreFolder(folder), options, freeBytes, _ -> {});
   }
 
   /** Deletes a closed store's files, and nothing else in the folder. */
