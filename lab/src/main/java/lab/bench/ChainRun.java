@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
@@ -25,6 +27,9 @@ final class ChainRun {
 
   /** After such a skip the node takes itself to have been frozen, and first listens (S6.2). */
   private static final long FROZEN_SLOTS = 3;
+
+  /** Further past F's slot a key needs backers (S4), and the lab's heartbeats are a round late. */
+  private static final long LEASE_SLOTS = 6;
 
   /** Of each round of paced blocks, the second and so many after it are pooled. */
   private static final int POOLED_AHEAD = 7;
@@ -169,17 +174,20 @@ final class ChainRun {
   /** The authors follow from the genesis, so in a short run it is luck whether the node builds. */
   static int turnsToBuild(Committee committee, int unpacedBlocks, int pacedBlocks) {
     int turns = 0;
-    long slot = committee.genesis().slot();
+    List<Long> slots = new ArrayList<>(List.of(committee.genesis().slot()));
     for (int i = -unpacedBlocks; i < pacedBlocks; i++) {
-      long parentSlot = slot;
-      slot = committee.slotAfter(parentSlot);
-      turns += mayBeBuilt(i) && isTurnToBuild(committee, parentSlot, slot) ? 1 : 0;
+      slots.add(committee.slotAfter(slots.getLast()));
+      turns += mayBeBuilt(i) && isTurnToBuild(committee, slots.reversed()::get) ? 1 : 0;
     }
     return turns;
   }
 
-  private static boolean isTurnToBuild(Committee committee, long parentSlot, long slot) {
-    return committee.isNodeFirstBackup(slot) && slot - parentSlot < FROZEN_SLOTS;
+  /** {@code slotBack} gives the slot of the block, for 0, and of its ancestors. */
+  static boolean isTurnToBuild(Committee committee, IntToLongFunction slotBack) {
+    long slot = slotBack.applyAsLong(0);
+    return committee.isNodeFirstBackup(slot)
+        && slot - slotBack.applyAsLong(1) < FROZEN_SLOTS
+        && slot - slotBack.applyAsLong(1 + Plan.FINALITY_LAG_BLOCKS) <= LEASE_SLOTS;
   }
 
   private static boolean isPooled(int pacedIndex) {
@@ -237,7 +245,7 @@ final class ChainRun {
   }
 
   private boolean canBuildInPlaceOf(Header block) {
-    return isTurnToBuild(stage.committee(), stage.library().ancestor(block, 1).slot(), block.slot())
+    return isTurnToBuild(stage.committee(), back -> stage.library().ancestor(block, back).slot())
         && node.clockMillis() < backupMillis(block);
   }
 
