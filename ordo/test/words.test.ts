@@ -59,7 +59,7 @@ function start() {
     }
     return header;
   }
-  return { tree, signer, saysAt, receive };
+  return { consensus, tree, signer, saysAt, receive };
 }
 
 test("a key says one word for a slot, U/3 ahead, and is not able if that is late", async () => {
@@ -95,6 +95,43 @@ test("nor after three slow blocks among the last eight", async () => {
     said.push(Number((await saysAt(300 * slot + 270))[0].endsWith("true")));
   }
   assert.equal(said.join(""), "110000001");
+});
+
+/** Up to slot 8, each block takes so long. It then stands just before the words of slot 10 are due. */
+async function afterImportsOf(millis: (slot: number) => number) {
+  const started = start();
+  const { saysAt, receive, tree, consensus } = started;
+  for (let slot = 1; slot <= 8; slot++) {
+    await saysAt(300 * slot + 10);
+    tree.add(receive(slot, 0), "valid");
+    await saysAt(300 * slot + 10 + millis(slot));
+  }
+  const hear = (slot: number, isAble: boolean) =>
+    consensus.turns.words.hold({ slot, isAble, key: keys[1], signature: Buffer.alloc(64) });
+  return { ...started, hear };
+}
+
+test("a laden node gives way to an able author, and otherwise speaks when U/4 is left", async () => {
+  for (const isAble of [true, false]) {
+    const { saysAt, hear } = await afterImportsOf((slot) => (slot > 2 ? 38 : 1));
+    assert.deepEqual(await saysAt(2667), []);
+    hear(10, isAble);
+    const said = [await saysAt(2749), await saysAt(2750)];
+    assert.deepEqual(said, isAble ? [["10 false"], []] : [[], ["10 true"]]);
+  }
+});
+
+test("it does not if few slots were heavy, or no open one, or in an open slot", async () => {
+  const loads = [() => 37, (it: number) => (it > 3 ? 38 : 1), (it: number) => (it % 4 ? 38 : 1)];
+  for (const millis of loads) {
+    const { saysAt, hear } = await afterImportsOf(millis);
+    hear(10, true);
+    assert.deepEqual(await saysAt(2667), ["10 true"]);
+  }
+  const { saysAt, hear } = await afterImportsOf(() => 38);
+  await saysAt(3100);
+  hear(12, true);
+  assert.deepEqual(await saysAt(3267), ["12 true"]);
 });
 
 test("words go to the peers that know them, and a forger is dropped", async (context) => {

@@ -13,6 +13,7 @@ import { Builder, millisToBuild } from "./builder.js";
 import type { Core } from "./core.js";
 import type { Divergence } from "./records.js";
 import { Rehearsal } from "./rehearsal.js";
+import type { Saying } from "./saying.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
@@ -27,6 +28,7 @@ const LIKELY_RANKS = 2;
 type Host = Core & {
   blocks: Blocks;
   blockLimit: BlockLimit;
+  saying: Pick<Saying, "hasGivenWay">;
   pairing?: {
     drafts: {
       mustBeEmpty(slot: number): boolean;
@@ -93,8 +95,8 @@ export class Executor {
 
   /** The turns are not known until the slot begins (B8), but mostly go by rank. */
   private mayAuthor(slot: number): boolean {
-    const { consensus, store, tree } = this.node;
-    if (slot <= tree.head.header.slot) return false;
+    const { consensus, saying, store, tree } = this.node;
+    if (slot <= tree.head.header.slot || saying.hasGivenWay(slot)) return false;
     const ranked = authors(store.genesis, tree.head.nextAuthors, tree.head.header, slot);
     return ranked.slice(0, LIKELY_RANKS).some((key) => consensus.signer(key)?.voting);
   }

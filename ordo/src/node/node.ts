@@ -78,7 +78,7 @@ export class Node extends Core {
   readonly failures: Failures = new Failures(this);
   private readonly reports: Reports = new Reports(this);
   private readonly arrears: Arrears = new Arrears(this.consensus);
-  private readonly saying: Saying = new Saying(this);
+  readonly saying: Saying = new Saying(this);
   private readonly pruning = new Pruning(this.store, SHARES.pruning);
   divergence?: Divergence;
   /** Set if a signer holds the keys. */

@@ -9,6 +9,10 @@ import type { Core } from "./core.js";
 
 /** It does not keep up while so many of the last blocks were slow. */
 const [SLOW_BLOCKS, LAST_BLOCKS] = [3, 8];
+/** It is laden while so many of the last slots were heavy. One slot in so many is open to it even then. */
+const [HEAVY_SLOTS, LAST_SLOTS, OPEN_EVERY] = [6, 8, 4];
+
+const isOpen = (slot: number) => slot % OPEN_EVERY === 0;
 
 type Host = Pick<Core, "consensus" | "on" | "emit" | "sign">;
 
@@ -16,23 +20,54 @@ export class Saying {
   /** The others' blocks that have no verdict, and the timer when each became whole. */
   private readonly whole = new Map<Hash, { block: TreeBlock; atTimer: number }>();
   private readonly wereSlow: boolean[] = [];
-  private said: { signer: Signer; slot: number }[] = [];
+  private readonly heavySlots = new Set<number>();
+  private said: { signer: Signer; slot: number; givesWay: boolean }[] = [];
 
   constructor(private readonly node: Host) {
     const { clock, tree } = node.consensus;
-    node.on("whole", ({ hash }) => {
+    node.on("whole", ({ hash, slot }) => {
       const block = tree.live.get(hash);
       if (block) this.whole.set(hash, { block, atTimer: clock.timer });
+      else if (this.heavySlots.has(slot - 1)) this.noteHeavy(slot);
     });
     node.on("changed", () => this.noteVerdicts());
     node.on("settled", () => this.sayWhatIsDue());
   }
 
-  /** Until the next slot's words are due. */
+  /** Until the next slot's words are due, or those that it may have put off. */
   get restMillis(): number {
     const { clock, signers, slots } = this.node.consensus;
     if (signers.length === 0) return Infinity;
-    return slots.start(this.lastSlotDue + 1) - this.leadMillis - clock.now;
+    const toNextSlot = slots.start(this.lastSlotDue + 1) - this.leadMillis - clock.now;
+    const toPutOff = this.putOffMillis(this.lastSlotDue);
+    return toPutOff > 0 ? Math.min(toPutOff, toNextSlot) : toNextSlot;
+  }
+
+  /** It has left that slot to another's key. */
+  hasGivenWay(slot: number): boolean {
+    return this.said.some((it) => it.slot === slot && it.givesWay);
+  }
+
+  /** For how much longer it waits for a quicker author's word. */
+  private putOffMillis(slot: number): number {
+    const { clock, slots } = this.node.consensus;
+    return this.mayGiveWay(slot) ? slots.start(slot) - Math.floor(slots.U / 4) - clock.now : 0;
+  }
+
+  private mayGiveWay(slot: number): boolean {
+    const { clock, slots, tree } = this.node.consensus;
+    const last = tree.head.header.slot;
+    if (slots.U <= slots.millis || isOpen(slot) || clock.now - slots.start(last) >= slots.U) {
+      return false;
+    }
+    const heavy = [...this.heavySlots].filter((it) => it <= last && it > last - LAST_SLOTS);
+    return heavy.length >= HEAVY_SLOTS && heavy.some(isOpen);
+  }
+
+  private noteHeavy(slot: number): void {
+    const oldest = this.node.consensus.tree.head.header.slot - LAST_SLOTS;
+    for (const it of this.heavySlots) if (it <= oldest) this.heavySlots.delete(it);
+    this.heavySlots.add(slot);
   }
 
   private get leadMillis(): number {
@@ -45,11 +80,13 @@ export class Saying {
   }
 
   private noteVerdicts(): void {
-    const { tree } = this.node.consensus;
+    const { clock, slots, tree } = this.node.consensus;
     for (const [hash, { block, atTimer }] of this.whole) {
       if (tree.unexecuted.has(block)) continue;
       this.whole.delete(hash);
-      if (block.status === "valid") this.wereSlow.push(this.isSlow(block, atTimer));
+      if (block.status !== "valid") continue;
+      if (clock.timer - atTimer > slots.millis / 8) this.noteHeavy(block.header.slot);
+      this.wereSlow.push(this.isSlow(block, atTimer));
       if (this.wereSlow.length > LAST_BLOCKS) this.wereSlow.shift();
     }
   }
@@ -87,16 +124,20 @@ export class Saying {
 
   private async say(signer: Signer, slot: number): Promise<void> {
     const { consensus } = this.node;
-    const { clock, genesis, slots, tree } = consensus;
-    this.said.push({ signer, slot });
+    const { clock, genesis, slots, tree, turns } = consensus;
+    const givesWay =
+      this.mayGiveWay(slot) && turns.words.hasAbleOther(slot, (key) => !!consensus.signer(key));
+    if (!givesWay && this.putOffMillis(slot) > 0) return;
+    this.said.push({ signer, slot, givesWay });
     const isAble =
+      !givesWay &&
       slots.start(slot) - clock.now >= Math.floor(slots.U / 5) &&
       wouldSeal(consensus, { signer, parent: tree.head, slot }) &&
       this.keepsUp;
     const signature = await this.node.sign(signer.key, wordMessage(genesis.hash, { slot, isAble }));
     const word = signature && { slot, isAble, key: signer.key, signature };
     if (!word || !consensus.wantsWord(word)) return;
-    consensus.turns.words.hold(word);
+    turns.words.hold(word);
     this.node.emit("word", word);
   }
 }

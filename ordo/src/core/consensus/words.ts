@@ -31,6 +31,10 @@ export class Words {
     for (const key of this.speakers) if (!isMember(key)) this.speakers.delete(key);
   }
 
+  hasAbleOther(slot: number, isOwn: (key: Key) => boolean): boolean {
+    return this.of(slot).some(({ key, isAble }) => isAble && !isOwn(key));
+  }
+
   /** B8's `expected`, as things stand now. */
   expectedIn(slot: number, isHeard: (key: Key) => boolean, isOwn: (key: Key) => boolean) {
     const words = this.of(slot);
