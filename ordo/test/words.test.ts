@@ -91,7 +91,8 @@ test("nor after three slow blocks among the last eight", async () => {
     await saysAt(300 * slot + 10);
     const header = receive(slot, 2);
     tree.add(header, "valid");
-    await saysAt(300 * slot + (slot <= 3 ? 200 : 100));
+    // No open slot is heavy, so it is never laden.
+    await saysAt(300 * slot + (slot <= 3 ? 200 : slot % 4 ? 100 : 20));
     said.push(Number((await saysAt(300 * slot + 270))[0].endsWith("true")));
   }
   assert.equal(said.join(""), "110000001");

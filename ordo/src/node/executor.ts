@@ -62,23 +62,29 @@ export class Executor {
     });
   }
 
-  /** An undoubted block that would become the head goes before building, so that it is built on. */
   startNext(): void {
     const { blocks, tree, consensus } = this.node;
     if (this.job || consensus.diverged) return;
     const isSearchDue = this.jobsSinceSearch > tree.live.size / SEARCHED_PER_JOB;
     if (isSearchDue && !blocks.dropLosers()) this.jobsSinceSearch = 0;
     const next = nextToExecute(consensus, this.ready);
-    const { duty } = consensus;
+    if (this.startBuild(next)) return;
+    if (next) this.run(this.import(next));
+    else this.rehearse();
+  }
+
+  /** An undoubted block that would become the head goes before building, so that it is built on. */
+  private startBuild(next: TreeBlock | undefined): boolean {
+    const { duty, tree } = this.node.consensus;
     const mayBuild = duty && duty.built === undefined && this.draws.has(duty);
     const isNewHead =
       next &&
       isUndoubted(next) &&
       !tree.isEarly(next) &&
       tree.isBetter(next.header, tree.head.header);
-    if (mayBuild && !isNewHead) this.run(this.build(duty));
-    else if (next) this.run(this.import(next));
-    else this.rehearse();
+    if (!mayBuild || isNewHead) return false;
+    this.run(this.build(duty));
+    return true;
   }
 
   /** Some of this work is for nothing, and only a validator's wait delays others. */
@@ -113,14 +119,22 @@ export class Executor {
     );
   }
 
-  /** Ahead of the rules, or while they wait for the disk. Building and dropping wait for them. */
-  startImport(): void {
-    const { consensus } = this.node;
-    const isBuildDue = consensus.duty && consensus.duty.built === undefined;
-    if (this.job || consensus.diverged || isBuildDue) return;
+  /**
+   * Ahead of the rules, or while they wait for the disk. Dropping waits for them, and so does
+   * choosing what to rehearse on a new head, which would hold up the vote for it.
+   */
+  startEarly(): void {
+    const { consensus, told, tree } = this.node;
+    if (this.job || consensus.diverged) return;
     const next = nextToExecute(consensus, this.ready);
-    if (next) this.run(this.import(next));
-    else this.rehearse();
+    if (consensus.duty && consensus.duty.built === undefined) {
+      const isInStep = told.head === tree.head.header && consensus.duty.parent === tree.head;
+      if (isInStep && consensus.duty.slot === consensus.slot) this.startBuild(next);
+    } else if (next) {
+      this.run(this.import(next));
+    } else if (this.rehearsal?.parent === told.head) {
+      this.rehearse();
+    }
   }
 
   /** Gets the draw (X12). That is no job, since a signer may be slow to answer. */
@@ -254,16 +268,18 @@ export class Executor {
     return Math.max(half, maxTransactions / 16, (7 / 8) * blockLimit.pace);
   }
 
-  /** Stores the block that was built last, now that it is sealed. */
-  commit(header: Header): void {
+  /** Announces and stores the block that was built last, now that it is sealed. */
+  async commit(header: Header): Promise<void> {
     const { draft, startMillis, endMillis } = this.built!;
     const { blocks, chain } = this.node;
     this.built = undefined;
     blocks.note(header.hash, "buildStarted", startMillis);
     blocks.note(header.hash, "built", endMillis);
     blocks.note(header.hash, "received");
-    chain.commit(draft, header);
     this.node.emit("whole", header, draft.body);
+    // The announcement leaves for the sockets' thread meanwhile, and no request is read.
+    await new Promise(process.nextTick);
+    chain.commit(draft, header);
     this.imported("authored", header, endMillis - startMillis);
   }
 

@@ -121,7 +121,7 @@ export class Node extends Core {
     // The executing thread then works while the block is announced onward.
     this.on("whole", ({ parentHash }) => {
       if (this.state === "running" && parentHash === this.tree.head.header.hash)
-        this.executor.startImport();
+        this.executor.startEarly();
     });
     this.accepted = new Accepted(this, journal);
     if (config.refusesWhenBusy) this.door = new Door(this);
@@ -179,7 +179,7 @@ export class Node extends Core {
   wake(): void {
     this.hasInput = true;
     if (this.isInEffect && this.state === "running")
-      queueMicrotask(() => this.executor.startImport());
+      queueMicrotask(() => this.executor.startEarly());
     this.firing ??= this.fireRules();
   }
 

@@ -165,7 +165,7 @@ function authorBadBlocks(): void {
     if (draft.verdict !== "valid") return draft;
     return { ...draft, header: { ...draft.header, ...WRONG_ROOT } };
   });
-  patch(Executor.prototype, "commit", (_, executor, header) => {
+  patch(Executor.prototype, "commit", async (_, executor, header) => {
     executor["node"].blocks.add(header, executor["built"]!.draft.body);
   });
 }

@@ -16,7 +16,7 @@ export function beat(node: Consensus): Firing | undefined {
   if (clock.slot < 0) return undefined;
   const { pendingChanges } = node;
   const mayBeat = ({ key }: Signer) => set.has(key) || node.isIncoming(key, pendingChanges);
-  const due = node.signers.flatMap((signer) => (mayBeat(signer) && dueBeat(node, signer)) || []);
+  const due = node.dueForKeys((signer) => (mayBeat(signer) ? dueBeat(node, signer) : undefined));
   if (due.length === 0) return undefined;
   return due.map(({ signer, beat, roll }) => {
     signer.noteBeat(beat, clock.timer);

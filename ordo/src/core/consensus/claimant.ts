@@ -92,28 +92,28 @@ export abstract class Claimant {
 
   /** S13.1 */
   isFenced(block: TreeBlock): boolean {
-    return this.fences(block).length > 0;
+    return this.fences([block]).length > 0;
   }
 
   /** S7, S15.1: the claims that fence the head, E(r-1) or g(r). */
   get fencesInSight(): Challenge[] {
-    const { rounds, tree } = this.node;
-    return this.fences(
-      tree.head,
-      rounds.estimate(rounds.current - 1),
-      rounds.ghost(rounds.current),
-    );
+    return this.fences(this.node.inSight);
   }
 
-  private fences(...blocks: (TreeBlock | undefined)[]): Challenge[] {
-    const counted = blocks.flatMap((block) => (block ? this.countedBy(block) : []));
-    return counted.filter((claim) => this.isForeign(claim));
+  private fences(blocks: (TreeBlock | undefined)[]): Challenge[] {
+    const fences = [];
+    for (const block of blocks) {
+      if (!block) continue;
+      for (const claim of this.countedBy(block)) if (this.isForeign(claim)) fences.push(claim);
+    }
+    return fences;
   }
 
   protected countedBy(block: TreeBlock): Challenge[] {
     const counted = this.node.counting!.ofChain(block)!;
-    if (!this.ownByChain.has(counted)) this.ownByChain.set(counted, this.ownAmong(counted));
-    return this.ownByChain.get(counted)!;
+    let own = this.ownByChain.get(counted);
+    if (!own) this.ownByChain.set(counted, (own = this.ownAmong(counted)));
+    return own;
   }
 
   private ownAmong(counted: Counted[]): Challenge[] {
@@ -195,7 +195,7 @@ export abstract class Claimant {
   private get isHeldByKnownClaims(): boolean {
     const { clock, rounds, tree } = this.node;
     if (!this.signer.admitted || !clock.hasStoodFor(STALL_UNITS)) return false;
-    const fences = this.fences(tree.head, rounds.ghost(rounds.current));
+    const fences = this.fences([tree.head, rounds.ghost(rounds.current)]);
     return fences.length > 0 && fences.every((claim) => this.signer.log.knows(claim));
   }
 

@@ -124,6 +124,7 @@ export class Consensus {
   private votedNumber = 0;
   /** A log has changed, and must be durable before anything else happens. */
   logsChanged = false;
+  private sight?: (TreeBlock | undefined)[];
 
   constructor(
     readonly genesis: Header,
@@ -207,7 +208,22 @@ export class Consensus {
   }
 
   get claimants(): Claimant[] {
-    return this.signers.flatMap(({ claimant }) => claimant ?? []);
+    return this.signers.map(({ claimant }) => claimant).filter((it) => !!it);
+  }
+
+  /** S7: the head, E(r-1) and g(r). */
+  get inSight(): (TreeBlock | undefined)[] {
+    const { rounds, sight, tree } = this;
+    return sight ?? [tree.head, rounds.estimate(rounds.current - 1), rounds.ghost(rounds.current)];
+  }
+
+  /** What is due for any key. Asking changes nothing, so what is in sight is worked out once. */
+  dueForKeys<T>(dueFor: (signer: Signer) => T | undefined): T[] {
+    if (this.signers.length === 0) return [];
+    this.sight = this.inSight;
+    const due = this.signers.map(dueFor);
+    this.sight = undefined;
+    return due.filter((it) => it !== undefined);
   }
 
   get set(): ValidatorSet {

@@ -12,7 +12,7 @@ export function claim(node: Consensus): Firing | undefined {
   node.noteHearing();
   function dueSteps() {
     const estimate = rounds.estimate(rounds.current - 1);
-    return node.claimants.flatMap((it) => it.dueStep(estimate) ?? []);
+    return node.dueForKeys(({ claimant }) => claimant?.dueStep(estimate));
   }
   function* firing(): Firing {
     if (node.claimants.some((it) => it.isAdmissionDue)) yield { type: "saveRounds" };

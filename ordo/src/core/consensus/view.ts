@@ -7,6 +7,7 @@ import type { Heartbeats } from "./heartbeats.js";
 import type { Rounds } from "./rounds.js";
 import type { Position, ValidatorSet } from "./set.js";
 import type { Slots } from "./slots.js";
+import type { TreeBlock } from "./tree-block.js";
 import type { BlockTree } from "./tree.js";
 
 export interface View {
@@ -18,6 +19,7 @@ export interface View {
   readonly set: ValidatorSet;
   readonly rounds: Rounds;
   readonly position: Position;
+  readonly inSight: (TreeBlock | undefined)[];
   readonly heartbeats: Heartbeats;
   readonly counting?: Counting;
   readonly heardAtTimer?: number;
