@@ -56,7 +56,10 @@ With all of these changes, a transfer's two calls took 3.21 µs (3.12 to 3.36), 
 We have no such comparison of whole blocks. In the one attempt, `lab bench import --accounts 100000 --blocks 100 --paced 36` hung on the new build in all three runs. Run again alone, it failed with "the node did not author in slot 98", and with no wrong root.
 The changed program gives another genesis hash, and so another schedule, in which the lab skips slots 93 to 96 just before that turn. We think that the node then still listens (S6.2), while `ChainRun.isTurnToBuild` looks only at the block's own gap. That is not proven or mended. With `--seed 2` it passes.
 
-The floor is far below: the x86-64 trial compiled its worst 4 MiB in 1.0 s. What remains is the JDK's class-file library, whose copying of instructions and stack maps are about 45% of the samples. Parts could be compiled side by side, which we did not try.
+The floor is far below: the x86-64 trial compiled its worst 4 MiB in 1.0 s. What remains is the JDK's class-file library, whose copying of instructions and stack maps are about 45% of the samples.
+
+**Parts side by side.** Whoever needs a part now starts the next two as well, on other threads. On a crowded machine, twice each and in turn, the first call of the selects fell from 3.96 and 4.20 s to 2.72 and 2.74, the tables from 4.18 and 4.60 to 2.68 and 2.72, and the calls from 3.75 and 3.50 to 2.59 and 2.68.
+The price is up to three busy cores while a new program is prepared, and two parts that a short-lived process may never run. Compiling all parts at once would take a voting node's cores, and was not tried. The JVM still verifies each class on the caller's thread.
 
 ## Version 2
 

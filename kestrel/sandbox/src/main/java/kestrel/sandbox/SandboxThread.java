@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 public final class SandboxThread extends Thread {
   private static final long STACK_BYTES = 64L << 20;
 
-  /** Each caller waits for its task, so there are never more of these than callers. */
+  /** A caller waits for its task, and a program compiles few parts ahead, so these are few. */
   private static final Executor STAND_INS = Executors.newCachedThreadPool(factory("sandbox"));
 
   /** Soft, because one greedy call would otherwise pin 16 MiB to this thread for good. */
@@ -45,8 +45,17 @@ public final class SandboxThread extends Thread {
     if (Thread.currentThread() instanceof SandboxThread) {
       return task.get();
     }
+    return await(begin(task));
+  }
+
+  static <T> CompletableFuture<T> begin(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, STAND_INS);
+  }
+
+  /** Throws what the task threw. */
+  static <T> T await(CompletableFuture<T> begun) {
     try {
-      return CompletableFuture.supplyAsync(task, STAND_INS).join();
+      return begun.join();
     } catch (CompletionException failed) {
       switch (failed.getCause()) {
         case RuntimeException cause -> throw cause;
