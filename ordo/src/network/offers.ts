@@ -1,7 +1,6 @@
 /** Offering pooled transactions to each peer that wants them (N9). */
 
 import Heap from "tinyqueue";
-import { shortId, type Hash } from "../core/codec/block.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
 import type { Node } from "../node/node.js";
 import {
@@ -21,8 +20,16 @@ import type { TransactionGossip } from "./transactions.js";
 /** Of the overdue transactions, to each peer that it dials (N5). */
 const MAX_HANDED_ON = 256;
 
+declare module "../pool/pool.js" {
+  interface Entry {
+    /** The latest that was made of it. */
+    offer?: Offer;
+  }
+}
+
 interface Offer {
-  readonly id: string;
+  /** How many were made before it. */
+  readonly serial: number;
   /** These two spare a search of the pool, and of the sightings, for each peer. */
   readonly entry: Entry;
   readonly holders: Peer[];
@@ -38,6 +45,9 @@ interface Offer {
   /** Slots that it has stayed for while blocks had room. */
   waited: number;
 }
+
+/** These go even to a peer that wants no offers. */
+const isDirect = ({ isLocal, waited }: Offer) => isLocal || waited >= STALE_UNITS;
 
 /** An offer in one peer's queue, where it stands in three orders until it is taken from one. */
 type Place = { readonly offer: Offer; isTaken: boolean };
@@ -107,8 +117,9 @@ class Lane {
 /** What one peer has yet to be offered, and how many it was in this slot. */
 class Queue {
   private readonly relayed = new Lane();
-  /** These go even to a peer that wants no offers. */
   private readonly direct = new Lane();
+  /** Most peers want no offers, so those to relay stay in the common list, from this one on, until it does. */
+  private nextSerial = 0;
   offered = 0;
   /** It starts with all that is pooled. */
   private isNew = true;
@@ -117,10 +128,17 @@ class Queue {
     return this.relayed.length + this.direct.length;
   }
 
-  push(offer: Offer): void {
-    (offer.isLocal || offer.waited >= STALE_UNITS ? this.direct : this.relayed).unsorted.push(
-      offer,
-    );
+  pushDirect(offer: Offer): void {
+    this.direct.unsorted.push(offer);
+  }
+
+  /** Takes in those of all offers that it has not seen, as far as they were pooled by then. */
+  follow(all: Offer[], pooledByMillis: number): void {
+    let at = all.findLastIndex(({ serial }) => serial < this.nextSerial) + 1;
+    for (; at < all.length && all[at].entry.pooledMillis <= pooledByMillis; at++) {
+      if (!isDirect(all[at])) this.relayed.unsorted.push(all[at]);
+      this.nextSerial = all[at].serial + 1;
+    }
   }
 
   hasNothingFor({ offers }: Peer["wants"]): boolean {
@@ -132,13 +150,9 @@ class Queue {
     { offers, leastPriority: least }: Peer["wants"],
     most: number,
     isOfUse: (offer: Offer) => boolean,
-    pooledByMillis: number,
   ): Offer[] {
     if (least === null || this.offered >= most) return [];
     const lanes = offers ? [this.direct, this.relayed] : [this.direct];
-    const { unsorted } = this.relayed;
-    const due = unsorted.findIndex(({ entry }) => !offers || entry.pooledMillis > pooledByMillis);
-    const early = offers && due >= 0 ? unsorted.splice(due) : [];
     for (const lane of lanes) lane.unsorted = lane.unsorted.filter(isOfUse);
     const fits = lanes.reduce((sum, { unsorted }) => sum + unsorted.length, this.offered) <= most;
     const mayGoAsTheyCame = fits && !this.isNew && !lanes.some((lane) => lane.highest(least));
@@ -150,7 +164,6 @@ class Queue {
         else lane.sortIn(offer);
       }
     }
-    if (offers) this.relayed.unsorted = early;
     this.offered += taken.length;
     for (let offer; this.offered < most && (offer = this.pop(lanes, least));) {
       if (!isOfUse(offer)) continue;
@@ -176,9 +189,10 @@ class Queue {
 }
 
 export class Offers {
-  private readonly pooled = new Map<string, Offer>();
+  /** Oldest first. Those that have left the pool go once in each U. */
+  private all: Offer[] = [];
   private readonly queues = new WeakMap<Peer, Queue>();
-  /** They go into the queues together, which is quicker than one by one. */
+  /** Direct ones. They go into the queues together, which is quicker than one by one. */
   private readonly fresh: Offer[] = [];
   private upward?: NodeJS.Timeout;
   private slotMillis = performance.now();
@@ -197,31 +211,30 @@ export class Offers {
     peers.on("turn", this.flush.bind(this));
     peers.on("unit", () => this.onUnit());
     peers.on("slot", () => this.onSlot());
-    node.pool.on("added", (hash, isLocal) => this.add(hash, isLocal));
+    node.pool.on("added", (entry, isLocal) => this.add(entry, isLocal));
     // It ranked below every priority while it waited for a lower nonce.
-    node.pool.on("status", (hash, status) => {
-      const isWaiting = this.pooled.get(shortId(hash))?.rank === -1n;
-      if (status === "ready" && isWaiting && node.pool.entry(hash)!.rank > 0) this.add(hash, false);
+    node.pool.on("status", (_, status, entry) => {
+      if (status === "ready" && entry.offer?.rank === -1n && entry.rank > 0) this.add(entry, false);
     });
   }
 
-  private add(hash: Hash, isLocal: boolean): void {
-    const entry = this.node.pool.entry(hash)!;
-    const { rank, priority, nonce, account } = entry;
-    const order = rank < 0 ? nonce : this.count++;
+  private add(entry: Entry, isLocal: boolean): void {
+    const { id, rank, priority, nonce, account } = entry;
+    const serial = this.count++;
+    const order = rank < 0 ? nonce : serial;
     // Never below that of the one before it, which may still wait, so that they stay in order.
-    const before = account.run[nonce - account.nonce - 1];
-    const earlier = before && this.pooled.get(shortId(before.hash));
+    const earlier =
+      nonce > account.nonce ? account.run[nonce - account.nonce - 1]?.offer : undefined;
     const least = earlier?.depth ?? 0;
     const depth = rank < 0 ? undefined : Math.max(nonce - account.nonce, least);
     const lastRank = rank < 0 ? 0n : lower(inLastPlaces(priority), earlier?.lastRank ?? ABOVE_ALL);
-    const id = shortId(hash);
     if (isLocal) this.gossip.arrive(id);
     const holders = this.gossip.holdersOf(id);
-    const offer = { id, entry, holders, rank, lastRank, order, depth, isLocal, waited: 0 };
-    this.pooled.set(id, offer);
+    const offer = { serial, entry, holders, rank, lastRank, order, depth, isLocal, waited: 0 };
+    this.all.push((entry.offer = offer));
+    if (!isLocal) return;
     this.fresh.push(offer);
-    if (isLocal) this.upward ??= setTimeout(() => this.sendUp(), this.node.consensus.slots.T / 100);
+    this.upward ??= setTimeout(() => this.sendUp(), this.node.consensus.slots.T / 100);
   }
 
   /** N17.2: its clients' transactions do not wait for a tick. */
@@ -234,9 +247,9 @@ export class Offers {
   overdue(): string[] {
     const { pool } = this.node;
     const ids = [];
-    for (const { id, waited } of this.unitsWithRoom >= STALE_UNITS ? this.pooled.values() : []) {
-      const entry = waited >= STALE_UNITS && pool.entries.get(id);
-      if (entry && pool.status(entry.hash) === "ready" && !pool.mayBeStale(entry)) ids.push(id);
+    for (const { entry, waited } of this.unitsWithRoom >= STALE_UNITS ? this.all : []) {
+      const isReady = waited >= STALE_UNITS && entry.isPooled && entry.rank >= 0;
+      if (isReady && !pool.mayBeStale(entry)) ids.push(entry.id);
       if (ids.length === MAX_HANDED_ON) break;
     }
     return ids;
@@ -247,14 +260,14 @@ export class Offers {
     const fresh = this.fresh.splice(0);
     for (const peer of this.peers.connected) {
       const queue = this.queues.get(peer);
-      if (queue) for (const offer of fresh) queue.push(offer);
+      if (queue) for (const offer of fresh) queue.pushDirect(offer);
     }
   }
 
   joined(peer: Peer): void {
     this.enqueueFresh();
     const queue = new Queue();
-    for (const offer of this.pooled.values()) queue.push(offer);
+    for (const offer of this.all) if (isDirect(offer)) queue.pushDirect(offer);
     this.queues.set(peer, queue);
   }
 
@@ -262,12 +275,11 @@ export class Offers {
     const { chain, pool, tree } = this.node;
     const hasRoom = !chain.isFull(tree.head.header);
     this.unitsWithRoom = hasRoom ? this.unitsWithRoom + 1 : 0;
-    for (const offer of this.pooled.values()) {
-      if (!offer.entry.isPooled) this.pooled.delete(offer.id);
-      else if (pool.mayBeStale(offer.entry)) continue;
+    this.all = this.all.filter((offer) => offer.entry.isPooled && offer.entry.offer === offer);
+    for (const offer of this.all) {
+      if (pool.mayBeStale(offer.entry)) continue;
       // After 5U, 10 more, 20 more and so on.
-      else if (hasRoom && Math.log2(++offer.waited / STALE_UNITS + 1) % 1 === 0)
-        this.fresh.push(offer);
+      if (hasRoom && Math.log2(++offer.waited / STALE_UNITS + 1) % 1 === 0) this.fresh.push(offer);
     }
   }
 
@@ -278,7 +290,7 @@ export class Offers {
       const queue = this.queues.get(peer)!;
       queue.beginSlot(peer.wants);
       // Most of it has left the pool unwanted, so the peer starts afresh.
-      if (queue.length > 2 * this.pooled.size + store.params.maxTransactions) this.joined(peer);
+      if (queue.length > 2 * this.all.length + store.params.maxTransactions) this.joined(peer);
     }
     this.slotMillis = performance.now();
   }
@@ -288,10 +300,15 @@ export class Offers {
     const { pool, store, consensus } = this.node;
     this.enqueueFresh();
     const queue = this.queues.get(peer)!;
+    if (peer.wants.offers) {
+      // N17.2: by then the trees have mostly brought it there.
+      const mayWait = peer.isFed && peer.given === 0 && roleOf(peer) !== ROOT;
+      queue.follow(this.all, mayWait ? performance.now() - consensus.slots.T / 5 : Infinity);
+    }
     if (queue.hasNothingFor(peer.wants)) return;
     const passed = Math.min((performance.now() - this.slotMillis) / consensus.slots.millis, 1);
     const most = Math.floor(store.params.maxTransactions * (1 + passed));
-    const isOfUse = ({ id, entry, holders, waited }: Offer) => {
+    const isOfUse = ({ entry, holders, waited }: Offer) => {
       if (!entry.isPooled) return false;
       // N17.2: what one parent has, the trees have.
       if (waited === 0)
@@ -299,16 +316,13 @@ export class Offers {
           !holders.includes(peer) && !(peer.given > 0 && holders.some(({ given }) => given > 0))
         );
       // Its sighting may have lapsed by now.
-      if (this.gossip.holdersOf(id).includes(peer)) return false;
+      if (this.gossip.holdersOf(entry.id).includes(peer)) return false;
       return waited < STALE_UNITS || !pool.mayBeStale(entry);
     };
-    // N17.2: by then the trees have mostly brought it there.
-    const mayWait = peer.isFed && peer.given === 0 && roleOf(peer) !== ROOT;
-    const byMillis = mayWait ? performance.now() - consensus.slots.T / 5 : Infinity;
-    const taken = queue.take(peer.wants, peer.isClogged ? 0 : most, isOfUse, byMillis);
+    const taken = queue.take(peer.wants, peer.isClogged ? 0 : most, isOfUse);
     const [ids, own]: string[][] = [[], []];
-    for (const { id, isLocal, waited } of taken) {
-      (isLocal && waited < STALE_UNITS ? own : ids).push(id);
+    for (const { entry, isLocal, waited } of taken) {
+      (isLocal && waited < STALE_UNITS ? own : ids).push(entry.id);
     }
     this.gossip.sendIds(peer, "haveTransactions", ids);
     this.gossip.sendTransactions(peer, own);

@@ -42,9 +42,8 @@ export class TransactionGossip {
     peers.on("transactions", this.takeTransactions.bind(this));
     peers.on("lap", () => this.askOthers());
     peers.on("unit", (unit) => this.onUnit(unit));
-    node.pool.on("added", (hash, isLocal) => {
-      if (peers.isFed && !isLocal)
-        peers.emit("pooled", this.sightings.get(shortId(hash))?.fetchedFrom);
+    node.pool.on("added", ({ id }, isLocal) => {
+      if (peers.isFed && !isLocal) peers.emit("pooled", this.sightings.get(id)?.fetchedFrom);
     });
     node.on("head", ({ retracted, enacted }) => {
       // N9: what returns from a block that lost is new again.

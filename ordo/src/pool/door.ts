@@ -83,8 +83,7 @@ export class Door {
     node.accepted.on("closed", (kept, closing) => {
       this.noteClosed(kept, typeof closing === "object" ? closing.finalized : undefined);
     });
-    node.pool.on("added", (hash) => {
-      const { transaction } = node.pool.entry(hash)!;
+    node.pool.on("added", ({ transaction }) => {
       if (this.latest.push({ transaction }) > TIPS_COMPARED) this.latest.shift();
       this.medianTip = undefined;
     });

@@ -88,8 +88,8 @@ type Named = Pick<Validation, "sender" | "nonce">;
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
 
 export class Pool extends EventEmitter<{
-  added: [Hash, isLocal: boolean];
-  status: [Hash, "future" | "ready" | "dropped"];
+  added: [Entry, isLocal: boolean];
+  status: [Hash, "future" | "ready" | "dropped", Entry];
 }> {
   /** By short id, oldest first. */
   readonly entries = new Map<string, Entry>();
@@ -301,6 +301,7 @@ export class Pool extends EventEmitter<{
       rank: NOT_READY,
       checkedAt: this.heads,
       isPooled: false,
+      offer: undefined,
     };
     if (rival) this.remove(rival);
     this.insert(entry);
@@ -311,9 +312,10 @@ export class Pool extends EventEmitter<{
       if (rival) this.insert(rival);
       return { why: "full", reason };
     }
-    if (rival) this.emit("status", rival.hash, "dropped");
-    this.emit("status", hash, statusOf(entry));
-    this.emit("added", hash, isLocal);
+    if (rival) this.emit("status", rival.hash, "dropped", rival);
+    // Of one that is ready, `settle` has told.
+    if (entry.rank === NOT_READY) this.emit("status", hash, "future", entry);
+    this.emit("added", entry, isLocal);
     return undefined;
   }
 
@@ -416,7 +418,7 @@ export class Pool extends EventEmitter<{
 
   private drop(entry: Entry): void {
     this.remove(entry);
-    this.emit("status", entry.hash, "dropped");
+    this.emit("status", entry.hash, "dropped", entry);
   }
 
   /** Drops what the account's nonce has passed, and ranks the rest. */
@@ -431,7 +433,7 @@ export class Pool extends EventEmitter<{
       entry.rank = rank;
       if (!hasChanged) continue;
       this.readyCount += rank === NOT_READY ? -1 : 1;
-      this.emit("status", entry.hash, statusOf(entry));
+      this.emit("status", entry.hash, statusOf(entry), entry);
     }
     if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };
     this.noteChange(account);
