@@ -221,7 +221,13 @@ const lastShortened = { hash: "", id: "" };
 export function shortId(hash: Hash): Hex {
   if (hash === lastShortened.hash) return lastShortened.id;
   lastShortened.hash = hash;
-  return (lastShortened.id = hash.slice(0, 2 + 16));
+  const at = (index: number) => hash.charCodeAt(index);
+  // A slice would be hashed and compared outside compiled code, at several times the cost.
+  // prettier-ignore
+  return (lastShortened.id = String.fromCharCode(
+    at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7), at(8),
+    at(9), at(10), at(11), at(12), at(13), at(14), at(15), at(16), at(17),
+  ));
 }
 
 export const MAX_BODY_LENGTH = 65_535;
