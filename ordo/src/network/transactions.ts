@@ -1,5 +1,6 @@
 /** Fetching the transactions that peers offer, and serving those that they ask for (N9). */
 
+import { copyOf } from "../core/bytes.js";
 import { hashesOf, shortId, type Header, type Transaction } from "../core/codec/block.js";
 import { byteLength } from "../core/codec/scale.js";
 import { hashOf } from "../core/crypto.js";
@@ -49,7 +50,8 @@ export class TransactionGossip {
       // N9: what returns from a block that lost is new again.
       for (const id of this.recentIds(retracted)) this.forget(id);
       // A node that rests is offered nothing.
-      for (const id of node.relays ? this.recentIds(enacted) : []) this.arrive(id);
+      const now = performance.now();
+      for (const id of node.relays ? this.recentIds(enacted) : []) this.arrive(id, undefined, now);
     });
   }
 
@@ -81,12 +83,12 @@ export class TransactionGossip {
   }
 
   /** Notes that a transaction is here, and need not be fetched. */
-  arrive(id: string, from?: Peer): void {
+  arrive(id: string, from?: Peer, now = performance.now()): void {
     const sighting = this.sight(id, from);
     if (!sighting) return;
     if (sighting.inquiry) sighting.fetchedFrom = from;
     sighting.inquiry = undefined;
-    sighting.arrivedMillis ??= performance.now();
+    sighting.arrivedMillis ??= now;
   }
 
   /** For a block's transaction: how long it has been here. Peers probably lack the newest. */
@@ -152,15 +154,17 @@ export class TransactionGossip {
 
   takeTransactions(peer: Peer, { transactions }: Message<"transactions">): void {
     const { arrivals, entries } = this.node.pool;
+    const now = performance.now();
     for (const transaction of transactions) {
       const hash = hashOf(transaction);
       const id = shortId(hash);
-      const { arrivedMillis, holders = [] } = this.sightings.get(id) ?? {};
-      const isNew = !arrivedMillis && !entries.has(id);
+      const sighting = this.sightings.get(id);
+      const isNew = !sighting?.arrivedMillis && !entries.has(id);
       // A copy, since it may be a small part of a large message. With no room, another peer is asked.
-      if (isNew && !arrivals.add(hash, Buffer.from(transaction), peer.origin)) continue;
-      this.arrive(id, peer);
-      for (const { origin } of holders) arrivals.hasten(id, origin);
+      if (isNew && !arrivals.add(hash, copyOf(transaction), peer.origin, sighting?.id ?? id))
+        continue;
+      this.arrive(id, peer, now);
+      for (const { origin } of sighting?.holders ?? []) arrivals.hasten(id, origin);
     }
   }
 
@@ -173,7 +177,8 @@ export class TransactionGossip {
   onUnit(unit: number): void {
     for (const [id, sighting] of this.sightings) {
       if (sighting.unit > unit - SIGHTING_UNITS) break;
-      this.forget(id);
+      sighting.inquiry = undefined;
+      this.sightings.delete(id);
     }
   }
 
@@ -182,7 +187,9 @@ export class TransactionGossip {
   }
 
   sendTransactions(peer: Peer, ids: string[]): void {
-    const held = ids.flatMap((id) => this.node.pool.entries.get(id)?.transaction ?? []);
+    if (ids.length === 0) return;
+    const { entries } = this.node.pool;
+    const held = ids.map((id) => entries.get(id)?.transaction).filter((it) => !!it);
     for (const transactions of batches(held.filter(isSmall))) {
       if (peer.isClogged || peer.allowance.wantedBytes <= 0) break;
       peer.allowance.wantedBytes -= byteLength(transactions);

@@ -40,14 +40,14 @@ function likelyTip(transaction: Transaction): number {
   return Math.floor(whole / (end - tip > 4 ? 256 : 4));
 }
 
+export type Arrival = { id: string; hash: Hash; transaction: Transaction };
 /** `queue` is the shortest that it waits in. */
-type Item = {
-  id: string;
-  hash: Hash;
-  transaction: Transaction;
+type Item = Arrival & {
   tip: number;
   queue?: Queue;
   isSent: boolean;
+  /** Until it is judged, or a block holds it. */
+  isWaiting: boolean;
 };
 /** `priority` is that of the last to be pooled from it. */
 type Queue = { origin: string; weight: number; items: Item[]; priority?: Priority };
@@ -62,7 +62,7 @@ interface Host {
     isBehind: boolean,
   ): Promise<{ answer: Answer; millis: number }[]>;
   /** For an answer at the head. Gives its priority, if it is pooled. */
-  take(hash: Hash, transaction: Transaction, answer: Answer): Priority | void;
+  take(arrival: Arrival, answer: Answer): Priority | void;
 }
 
 const bySize = (origin: string, { transaction }: Item) =>
@@ -105,11 +105,13 @@ export class Arrivals {
   }
 
   /** Returns false if there is no room, and that origin has its share already. */
-  add(hash: Hash, transaction: Transaction, origin: string): boolean {
-    const id = shortId(hash);
+  add(hash: Hash, transaction: Transaction, origin: string, id = shortId(hash)): boolean {
     if (this.waiting.has(id)) return true;
     const tip = likelyTip(transaction);
-    return this.enqueue({ id, hash, transaction, tip, queue: undefined, isSent: false }, origin);
+    return this.enqueue(
+      { id, hash, transaction, tip, queue: undefined, isSent: false, isWaiting: true },
+      origin,
+    );
   }
 
   /** Another origin has it too. Being first with a transaction must be no way to bury it in junk. */
@@ -145,7 +147,13 @@ export class Arrivals {
   }
 
   delete(id: string): void {
-    this.waiting.delete(id);
+    const item = this.waiting.get(id);
+    if (item) this.end(item);
+  }
+
+  private end(item: Item): void {
+    item.isWaiting = false;
+    this.waiting.delete(item.id);
   }
 
   private async work(): Promise<void> {
@@ -183,7 +191,7 @@ export class Arrivals {
     for (let left = count; left > 0 && queue.items.length > 0; left--) {
       const item = queue.items.shift()!;
       this.weigh(queue, -weightOf(item.transaction));
-      if (item.isSent || this.waiting.get(item.id) !== item) continue;
+      if (item.isSent || !item.isWaiting) continue;
       item.isSent = true;
       this.next.push({ item, queue, millis });
     }
@@ -213,15 +221,16 @@ export class Arrivals {
 
   private takeAll(batch: Sent[], results: { answer: Answer; millis: number }[]): void {
     const totals = new Map<Queue, { count: number; millis: number; chargedMillis: number }>();
+    let lastMillis = performance.now();
     for (const [index, { item, queue, millis }] of batch.entries()) {
-      const startMillis = performance.now();
-      if (this.waiting.delete(item.id)) {
-        const priority = this.host.take(item.hash, item.transaction, results[index].answer);
+      if (item.isWaiting) {
+        this.end(item);
+        const priority = this.host.take(item, results[index].answer);
         queue.priority = priority ?? queue.priority;
       }
       const total = totals.get(queue) ?? { count: 0, millis: 0, chargedMillis: 0 };
       total.count++;
-      total.millis += results[index].millis + performance.now() - startMillis;
+      total.millis += results[index].millis + -lastMillis + (lastMillis = performance.now());
       total.chargedMillis += millis;
       totals.set(queue, total);
     }

@@ -14,13 +14,12 @@ import type { Body, Hash, Header, Key, Transaction } from "../core/codec/block.j
 import { hashOf } from "../core/crypto.js";
 import { Rotation } from "../rotation.js";
 import type { Answer } from "../core/execution/validation.js";
-import { finish, type Steps } from "../steps.js";
-import { Arrivals, isSmall, weightOf } from "./arrivals.js";
+import type { Steps } from "../steps.js";
+import { Arrivals, isSmall, weightOf, type Arrival } from "./arrivals.js";
 import { BuildingOrder } from "./building.js";
 import {
   ABOVE_ALL,
   higher,
-  highestFirst,
   leastToReplace,
   lower,
   REPORT_PRIORITY,
@@ -131,7 +130,7 @@ export class Pool extends EventEmitter<{
     this.arrivals = new Arrivals(capacity, {
       head: () => this.head,
       validateAll: (...input) => chain.validateAll(...input),
-      take: (hash, transaction, answer) => this.take(hash, transaction, answer),
+      take: (arrival, answer) => this.take(arrival, answer),
     });
   }
 
@@ -146,9 +145,9 @@ export class Pool extends EventEmitter<{
 
   /** What outbids all but the best `count` that are ready. A heavy sender's tips may never be paid. */
   priorityWithin(count: number): Priority {
-    const ready = [...this.entries.values()].filter(({ rank }) => rank !== NOT_READY);
-    const ranks = ready.map(({ account, rank }) => (this.isHeavy(account) ? 0n : rank));
-    return (ranks.sort(highestFirst).at(count) ?? NOT_READY) + 1n;
+    if (this.readyCount <= count) return 0n;
+    const ranks = this.ofAllReady(({ account, rank }) => (this.isHeavy(account) ? 0n : rank));
+    return ranks[ranks.length - 1 - count] + 1n;
   }
 
   /** Each sender's, in the order of their nonces. */
@@ -187,13 +186,12 @@ export class Pool extends EventEmitter<{
   }
 
   /**
-   * R1.1: drops those of a sender's that a reorg has killed, or only the one with that nonce. To
+   * R1.1: drops those of a sender's that a reorg has killed. To
    * validate the whole pool after each reorg would take too long.
    */
-  *droppingDead(key: Key, nonce?: number): Steps<void> {
-    const run = this.accounts.get(key)?.run ?? [];
-    for (const entry of run.filter((it) => (nonce ?? it.nonce) === it.nonce)) {
-      if (!this.mayHaveLost(entry.hash) || this.entry(entry.hash) !== entry) continue;
+  *droppingDead(key: Key): Steps<void> {
+    for (const entry of [...(this.accounts.get(key)?.run ?? [])]) {
+      if (!entry.isPooled || entry.checkedAt >= this.retractedAt) continue;
       this.recheck(entry);
       yield;
     }
@@ -212,8 +210,15 @@ export class Pool extends EventEmitter<{
 
   /** Ascending. */
   readyPriorities(): BigUint64Array {
-    const ready = [...this.entries.values()].filter(({ rank }) => rank !== NOT_READY);
-    return BigUint64Array.from(ready, ({ priority }) => priority).sort();
+    return this.ofAllReady(({ priority }) => priority);
+  }
+
+  private ofAllReady(priorityOf: (entry: Entry) => Priority): BigUint64Array {
+    const all = new BigUint64Array(this.readyCount);
+    let count = 0;
+    for (const entry of this.entries.values())
+      if (entry.rank !== NOT_READY) all[count++] = priorityOf(entry);
+    return all.sort();
   }
 
   /** For one that will soon be validated. */
@@ -243,6 +248,12 @@ export class Pool extends EventEmitter<{
     return this.weight + weightOf(transaction) <= this.capacity;
   }
 
+  /** Most come in order, and then no run is searched. */
+  private rivalOf({ sender, nonce }: Named): Entry | undefined {
+    const last = this.accounts.get(sender)?.run.findLast((it) => it.nonce <= nonce);
+    return last?.nonce === nonce ? last : undefined;
+  }
+
   /** X11: only a tip replaces what is pooled, or what leads a record. */
   refusalAsRival(
     transaction: Transaction,
@@ -250,9 +261,13 @@ export class Pool extends EventEmitter<{
     name: Named,
     isOffered = false,
   ): Refusal | undefined {
-    if (this.accounts.has(name.sender)) finish(this.droppingDead(name.sender, name.nonce));
-    const pooled = this.accounts.get(name.sender)?.run.find(({ nonce }) => nonce === name.nonce);
+    let pooled = this.rivalOf(name);
+    if (pooled && pooled.checkedAt < this.retractedAt) {
+      this.recheck(pooled);
+      pooled = this.rivalOf(name);
+    }
     const leader = isOffered ? undefined : this.leaderAt(name);
+    if (!pooled && !leader) return undefined;
     const tips = pooled ? [this.tipOf(pooled.transaction)] : [];
     if (leader && leader.hash !== hash) tips.push(leader.tip());
     if (tips.length === 0) return undefined;
@@ -274,7 +289,16 @@ export class Pool extends EventEmitter<{
   ): Refusal | undefined {
     const id = shortId(hash);
     if (this.entries.has(id)) return { why: "pooled", reason: "already pooled" };
-    const result = validation ?? this.validate(transaction);
+    const answer = validation ?? this.validate(transaction);
+    return this.admit({ id, hash, transaction }, answer, isLocal, isOffered);
+  }
+
+  private admit(
+    { id, hash, transaction }: Arrival,
+    result: Answer,
+    isLocal = false,
+    isOffered = false,
+  ): Refusal | undefined {
     if ("refused" in result) return { why: "invalid", reason: result.refused };
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
     const refusal = this.refusalAsRival(transaction, hash, result, isOffered);
@@ -287,7 +311,7 @@ export class Pool extends EventEmitter<{
       bytes: 0,
       gap: undefined,
     };
-    const rival = account.run.find((other) => other.nonce === nonce);
+    const rival = this.rivalOf(result);
     const entry: Entry = {
       id,
       hash,
@@ -403,7 +427,7 @@ export class Pool extends EventEmitter<{
     account.bytes -= transaction.length;
     this.bytes -= transaction.length;
     if (entry.rank !== NOT_READY) this.readyCount--;
-    this.reports.delete(entry);
+    if (entry.priority >= REPORT_PRIORITY) this.reports.delete(entry);
     const coevals = this.mortal.get(entry.lastBlock)!;
     if (coevals.delete(entry) && coevals.size === 0) this.mortal.delete(entry.lastBlock);
     this.noteChange(account);
@@ -440,19 +464,17 @@ export class Pool extends EventEmitter<{
   }
 
   /** Validates later what this node has held before. */
-  private reconsider(
-    { hash, transaction }: Pick<Entry, "hash" | "transaction">,
-    queue = "own",
-  ): void {
-    this.arrivals.add(hash, transaction, queue);
+  private reconsider({ id, hash, transaction }: Arrival, queue = "own"): void {
+    this.arrivals.add(hash, transaction, queue, id);
   }
 
   /** Returns its priority, if it is pooled. */
-  private take(hash: Hash, transaction: Transaction, answer: Answer): Priority | undefined {
-    const entry = this.entry(hash);
-    if (entry) this.recheck(entry, answer);
-    else this.submit(transaction, false, answer, hash);
-    return this.entry(hash)?.priority;
+  private take(arrival: Arrival, answer: Answer): Priority | undefined {
+    const entry = this.entries.get(arrival.id);
+    if (!entry) return this.admit(arrival, answer) ? undefined : (answer as Validation).priority;
+    if (entry.hash !== arrival.hash) return undefined;
+    this.recheck(entry, answer);
+    return entry.isPooled ? entry.priority : undefined;
   }
 
   private recheck(entry: Entry, result = this.chain.validate(this.head, entry.transaction)): void {
@@ -475,7 +497,7 @@ export class Pool extends EventEmitter<{
     const lost = [...retracted];
     if (lost.length > 0) this.retractedAt = this.heads;
     for (const transaction of lost.flat()) {
-      this.reconsider({ hash: hashOf(transaction), transaction: Buffer.from(transaction) });
+      this.arrivals.add(hashOf(transaction), Buffer.from(transaction), "own");
     }
     const nonces = new Map<Account, number>();
     for (const body of enacted) {

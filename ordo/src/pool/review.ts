@@ -32,6 +32,7 @@ function lastBlockOf({ facts, endsBy = NEVER }: Kept): number {
   return facts && facts.lastBlock !== NEVER ? facts.lastBlock : endsBy;
 }
 
+const ownFirst = (a: Kept, b: Kept) => Number(b.isOwn) - Number(a.isOwn);
 const hasExpired = (kept: Kept, at: Header) => lastBlockOf(kept) <= at.number;
 
 export type Host = Pick<Core, "on" | "pool" | "chain" | "store" | "told"> & {
@@ -103,7 +104,7 @@ export class Review {
   /** A record also holds peers' rivals that could replace nothing (N15.2). */
   leaderOf(record: PaymentRecord): Kept | undefined {
     let leader: Kept | undefined;
-    for (const kept of record.toSorted((a, b) => Number(b.isOwn) - Number(a.isOwn))) {
+    for (const kept of record.length > 1 ? record.toSorted(ownFirst) : record) {
       if (kept.isDead || this.isAside(kept)) continue;
       if (!leader || this.tipOf(kept) >= leastToReplace(this.tipOf(leader))) leader = kept;
     }
