@@ -94,6 +94,13 @@ export class Client {
     this.clients.spend(PIECE_BYTES);
   }
 
+  /** Before a WebSocket's message. Those of one turn, or else of one event, share a system call. */
+  gather(): void {
+    if (this.intake.writableCorked) return;
+    this.intake.cork();
+    process.nextTick(() => this.intake.uncork());
+  }
+
   noteReading(): void {
     this.readByMillis = undefined;
     this.clients.schedule(this);
@@ -279,6 +286,8 @@ export class Clients {
     const endMillis = performance.now() + TURN_MILLIS;
     let mayHaveMore = client.step();
     while (mayHaveMore && performance.now() < endMillis) mayHaveMore = client.step();
+    // Its address pays for the writing too.
+    client.intake.uncork();
     if (mayHaveMore) this.schedule(client);
   }
 

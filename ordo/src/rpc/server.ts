@@ -211,7 +211,7 @@ class Listener {
       // Proxies close a quiet connection.
       const pinger = setInterval(() => socket.ping(), PING_MILLIS).unref();
       socket.on("close", () => clearInterval(pinger));
-      const send = (answer?: string) => answer && socket.send(answer);
+      const send = (answer?: string) => answer && session.send(answer);
       socket.on("message", (data: Buffer) => {
         const caller = {
           client,
@@ -272,7 +272,11 @@ class Listener {
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
     caller.queuedMillis = this.clients.hasLongQueue ? performance.now() - caller.cameMillis : 0;
     const reply = new Reply(caller.client);
-    const answer = yield* this.handling(textOf(Buffer.concat(chunks.splice(0))), caller, reply);
+    const answer = yield* this.handling(
+      textOf(chunks.length === 1 ? chunks.pop()! : Buffer.concat(chunks.splice(0))),
+      caller,
+      reply,
+    );
     const deliver = (text: Text) => {
       send(text);
       reply.noteSent();

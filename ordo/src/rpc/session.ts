@@ -50,6 +50,11 @@ export class Session {
     socket.on("close", () => this.subscriptions.forEach((_, id) => this.unsubscribe(id)));
   }
 
+  send(text: string): void {
+    this.client.gather();
+    this.socket.send(text);
+  }
+
   subscribe({ notification, start }: Topic, params: unknown[], attempt: Attempt, reply: Reply) {
     // Nobody would stop a subscription that began after the close.
     if (this.socket.readyState !== this.socket.OPEN) throw new RpcError("internal", "closed");
@@ -65,7 +70,7 @@ export class Session {
     const id = `${this.idPrefix}${this.nextId++}`;
     let answer: string | Promise<string> = id;
     let isRefused = false;
-    const send = (text: string) => reply.follow(text, () => isRefused || this.socket.send(text));
+    const send = (text: string) => reply.follow(text, () => isRefused || this.send(text));
     const notifying = (result: () => unknown, isLast = false) =>
       this.notifying(notification, id, send, result, isLast);
     const refuse = (error: unknown) => {
