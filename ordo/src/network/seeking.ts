@@ -34,7 +34,7 @@ interface Search extends Wanted {
   askedMillis: number;
   asks: number;
   /** A keeper has named it, and that is being noted (R5.4). */
-  isBeingNoted?: boolean;
+  isBeingNoted: boolean;
 }
 
 /** What is known of one connection. */
@@ -137,9 +137,18 @@ export class Seeking {
 
   private begin(kept: Kept): void {
     const { hash, length } = kept;
-    const unasked = { asked: [], askedMillis: -Infinity, asks: 0 };
-    const search = { kept, hash, length, origin: NO_CLIENT, ...unasked };
-    if (!this.searches.has(hash)) this.searches.set(hash, { ...search, clients: new Set() });
+    if (this.searches.has(hash)) return;
+    this.searches.set(hash, {
+      kept,
+      hash,
+      length,
+      origin: NO_CLIENT,
+      clients: new Set(),
+      asked: [],
+      askedMillis: -Infinity,
+      asks: 0,
+      isBeingNoted: false,
+    });
   }
 
   private answer(search: Search, isSafe: boolean): void {

@@ -153,7 +153,9 @@ export class Accepted extends EventEmitter<KeptEvents> {
     }
 
     const facts = validation ? factsOf(validation) : null;
-    const place = {
+    const saved = {
+      transaction,
+      facts,
       order: nextOrder(),
       origin,
       room,
@@ -162,7 +164,7 @@ export class Accepted extends EventEmitter<KeptEvents> {
     };
     const hearsay = table.byHash.get(hash);
     if (hearsay) table.remove(hearsay);
-    const kept = table.add({ transaction, facts, ...place }, name, hash);
+    const kept = table.add(saved, name, hash);
     kept.takenAt = told.head.number;
     if (!mayHaveLost) this.review.noteSound(kept, transaction, block && block.number - 1);
     kept.waitsSince = told.finalized.number;

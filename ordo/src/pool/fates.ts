@@ -25,20 +25,26 @@ export class Fates {
   /** For each block, the index of each sender and nonce. */
   private readonly places = new Recent<Map<string, number>>(2 ** 15, ({ size }) => size + 1);
   private readonly hashes = new Recent<Set<Hash>>(2 ** 16, ({ size }) => size + 1);
+  /** From the head down, as it was when they were last searched. */
+  private recent: { block: Header; hashes: Set<Hash> }[] = [];
 
   constructor(private readonly node: Pick<Core, "chain" | "store" | "told">) {}
 
   /** The same as `blockHolding`, among the last few, but it runs no program. */
   recentBlockHolding(hash: Hash): Header | undefined {
+    if (this.recent[0]?.block !== this.node.told.head) this.recent = [...this.recentBlocks()];
+    return this.recent.find(({ hashes }) => hashes.has(hash))?.block;
+  }
+
+  private *recentBlocks() {
     const { store, told } = this.node;
     let [block, room] = [told.head, RECENT_TRANSACTIONS];
     for (let count = 0; count < RECENT_BLOCKS && block.number > store.states.oldest; count++) {
       const hashes = this.hashesIn(block);
-      if (hashes.has(hash)) return block;
+      yield { block, hashes };
       if ((room -= hashes.size) < 0) break;
       block = store.header(block.parentHash)!;
     }
-    return undefined;
   }
 
   private hashesIn({ hash }: Header): Set<Hash> {

@@ -54,12 +54,18 @@ export class Table {
 
   /** Only in memory. */
   insert(
-    { transaction, ...saved }: Saved & Pick<Kept, "hearsay">,
+    saved: Saved & Pick<Kept, "hearsay">,
     name?: Named,
-    hash = hashOf(transaction),
+    hash = hashOf(saved.transaction),
   ): Kept {
-    const { sender, nonce } = saved.facts ?? name ?? { sender: hash, nonce: 0 };
-    const kept: Kept = { ...saved, hash, length: transaction.length, sender, nonce };
+    const { transaction, facts, order, origin, room, isOwn, owners, hearsay } = saved;
+    const { sender, nonce } = facts ?? name ?? { sender: hash, nonce: 0 };
+    // V8 copies a spread or a rest field by field, outside compiled code.
+    // prettier-ignore
+    const kept: Kept = {
+      facts, order, origin, room, isOwn, owners, hearsay,
+      hash, length: transaction.length, sender, nonce,
+    };
     this.file(kept);
     return kept;
   }

@@ -17,13 +17,22 @@ export function parseStrictly(text: string): unknown {
 
 function fieldsWritten(text: string): number {
   let count = 0;
-  for (let at = 0, isInString = false; at < text.length; at++) {
+  for (let at = 0; at < text.length; at++) {
     const letter = text.charCodeAt(at);
-    if (letter === BACKSLASH) at++;
-    else if (letter === QUOTE) isInString = !isInString;
-    else if (letter === COLON && !isInString) count++;
+    if (letter === COLON) count++;
+    else if (letter === QUOTE) at = endOfString(text, at);
   }
   return count;
+}
+
+/** In text that has parsed. Most of a request is one string of digits, which a search passes at once. */
+function endOfString(text: string, at: number): number {
+  for (;;) {
+    at = text.indexOf('"', at + 1);
+    let escapes = 0;
+    while (text.charCodeAt(at - 1 - escapes) === BACKSLASH) escapes++;
+    if (escapes % 2 === 0) return at;
+  }
 }
 
 function fieldsKept(root: unknown): number {

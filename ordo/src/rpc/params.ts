@@ -1,7 +1,7 @@
 /** Errors (R3), and reading a call's parameters. */
 
 import { Hash, Key } from "../core/codec/block.js";
-import { fromHex, tryDecode, type Codec } from "../core/codec/scale.js";
+import { tryDecode, type Codec } from "../core/codec/scale.js";
 import { blake2b } from "../core/crypto.js";
 
 /** R3: Subsquid retries only if a message has such words. */
@@ -51,9 +51,14 @@ function expect(condition: unknown, what: string): asserts condition {
 }
 
 export function asBytes(value: unknown): Buffer {
-  expect(typeof value === "string" && /^0x[0-9a-f]*$/i.test(value), "0x hex");
-  expect(value.length % 2 === 0, "whole bytes");
-  return fromHex(value.toLowerCase());
+  expect(typeof value === "string" && /^0x/i.test(value), "0x hex");
+  const bytes = Buffer.from(value.slice(2), "hex");
+  // Node stops at the first bad digit, and looks only at the low byte of a wide character.
+  if (2 * bytes.length + 2 === Buffer.byteLength(value)) return bytes;
+  throw new RpcError(
+    "params",
+    `expected ${/^0x[0-9a-f]*$/i.test(value) ? "whole bytes" : "0x hex"}`,
+  );
 }
 
 function as<T>(codec: Codec<T>, bytes: Buffer, what: string): T {

@@ -59,10 +59,8 @@ export class Session {
     // Nobody would stop a subscription that began after the close.
     if (this.socket.readyState !== this.socket.OPEN) throw new RpcError("internal", "closed");
     const { client } = this;
-    const keys = params
-      .filter(Array.isArray)
-      .flat()
-      .filter((key) => typeof key === "string");
+    const lists = params.filter(Array.isArray);
+    const keys = lists.length > 0 ? lists.flat().filter((key) => typeof key === "string") : [];
     const bytes = SUBSCRIPTION_BYTES + KEY_BYTES * keys.length + byteLength(keys);
     if (!client.clients.subscriptions.fits(client.origin, bytes)) {
       throw new RpcError("full", "this address has too many subscriptions");

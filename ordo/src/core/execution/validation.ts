@@ -35,5 +35,8 @@ export function askToValidate(
 
 export function validationIn(outcome: Outcome): Answer {
   const codec = outcome.output.length > IMMORTAL_BYTES ? Mortal : Immortal;
-  return tryDecode<Validation>(codec, outcome.output) ?? { refused: reasonForRefusal(outcome) };
+  // A failure to decode makes an Error, whose trace costs more than the call did.
+  const accepted =
+    outcome.output[0] === 0 ? tryDecode<Validation>(codec, outcome.output) : undefined;
+  return accepted ?? { refused: reasonForRefusal(outcome) };
 }
