@@ -39,7 +39,9 @@ function start(context: TestContext, ...sayings: object[]) {
     signers: [signer],
     position: { setId: 0, round: 1 },
   };
-  const node = { consensus, relays: true, config: { trees: true, discovery: true } } as never;
+  const events = Object.assign(new EventEmitter(), { store: { params: FULL_PRESET } });
+  const config = { trees: true, discovery: true };
+  const node = Object.assign(events, { consensus, relays: true, config }) as never;
   const all = sayings.map((says, index) => {
     const peer = new Peer(new PassThrough() as never, ZERO_HASH, "dialled", () => {});
     Object.defineProperty(peer, "silentMillis", { value: 0, writable: true });
@@ -79,7 +81,7 @@ function start(context: TestContext, ...sayings: object[]) {
     peers.emit("votes", peer, { ...ballot(), have, included, signatures: sent ? [0] : [] });
   }
   const shares = () => all.map(({ given }) => given);
-  return { all, peers, rounds, signer, scout, ballot, pass, show, shares };
+  return { all, events, peers, rounds, signer, scout, ballot, pass, show, shares };
 }
 
 test("it takes near hubs that have proved keys, before roots", (context) => {
@@ -171,6 +173,23 @@ test("a parent is dropped if it is late with a third of the samples, in two roun
   assert.deepEqual(sharesAfterRounds(context, 1, [0n, 0n]), [1, 1]);
   assert.deepEqual(sharesAfterRounds(context, 2, [four, three]), [1, 0]);
   assert.deepEqual(sharesAfterRounds(context, 2, [0n, quorumOfOthers]), [0, 1]);
+});
+
+test("for 4U after a block that is over half full, a parent has twice as long", (context) => {
+  function shareAfter(count: number, unitsAgo: number, millis: number): number {
+    const { all, events, pass, show, shares } = start(context, HUB, {}, {}, {});
+    events.emit("whole", {}, Array(count));
+    pass(T + unitsAgo * U);
+    for (let round = 0; round < 2; round++) {
+      for (const index of [2n, 3n, 4n]) show(all[Number(index) - 1], 0n, 1n << index);
+      pass(millis, { roundsEnd: false });
+      pass(T / 10);
+    }
+    return shares()[0];
+  }
+  const half = FULL_PRESET.maxTransactions / 2;
+  assert.deepEqual([shareAfter(half + 1, 0, T / 5), shareAfter(half, 0, T / 5)], [2, 0]);
+  assert.deepEqual([shareAfter(half + 1, 0, (2 * T) / 5), shareAfter(half + 1, 4, T / 5)], [0, 0]);
 });
 
 test("it is fed only by parents that send in time, and drops one that is late now and then", (context) => {
