@@ -154,6 +154,22 @@ test("what comes back after a refusal may join the long queue, though its addres
   assert.deepEqual([flood(100), refused.filter((it) => send(it)).length], [0, 100]);
 });
 
+test("an address is released when one comes back and finds room, 2U after the long queue last refused it", async (context) => {
+  const { flood, send, fresh, door, pool, include, finalize, wait } = start(context);
+  flood(7000);
+  const body = [...pool.ready()].slice(0, 2000).map(String);
+  await include(body);
+  await finalize(body);
+  function isHeldAfterReturn(millis: number): boolean {
+    wait(millis);
+    const [text] = fresh(1);
+    assert.deepEqual([send(text), send(text)], [false, true]);
+    return door.isHeld("flood");
+  }
+  assert.deepEqual([1000, 499, 1].map(isHeldAfterReturn), [true, true, false]);
+  assert.equal(flood(100), 100);
+});
+
 test("a payment that was final long ago is not refused as busy", async (context) => {
   const { door, send, flood, include, finalize } = start(context);
   assert.ok(send("paid 0"));

@@ -49,6 +49,10 @@ interface Finalized {
 /** Of one address's transactions. */
 type Waiting = { count: number; surplus: number };
 
+/** When an address was last refused, and when by the long queue. */
+type Refusals = { atMillis: number; byLongMillis: number };
+const never = (): Refusals => ({ atMillis: -Infinity, byLongMillis: -Infinity });
+
 export class Door {
   /** How many are in each block of the head's chain above F, of those that came since the start. */
   private readonly unfinalized = new Map<Hash, number>();
@@ -62,8 +66,7 @@ export class Door {
   private releasedMillis = 0;
   private readonly sources = new WeakMap<Kept, { address: string; isSurplus: boolean }>();
   private readonly waiting = new Map<string, Waiting>();
-  /** When each address was last refused. */
-  private readonly refusals = new Recent<{ atMillis: number }>(REMEMBERED_ADDRESSES);
+  private readonly refusals = new Recent<Refusals>(REMEMBERED_ADDRESSES);
   /** A part of each refused transaction's hash, in the place that another part gives. */
   private readonly refused = new Int32Array(REFUSAL_PLACES);
   /** Whether the last to be asked about was judged by the short queue. */
@@ -96,11 +99,17 @@ export class Door {
     const place = parseInt(hash.slice(2, 10), 16) % REFUSAL_PLACES;
     const mark = parseInt(hash.slice(10, 18), 16) | 1;
     // A short queue carries less than a long one, so what comes back may join the long one.
-    this.wasHeld = this.isHeld(address) && this.refused[place] !== mark;
-    if (this.hasTimeFor(address, queuedMillis) || this.isExempt(transaction, hash))
+    const isBack = this.refused[place] === mark;
+    this.wasHeld = !isBack && this.isHeld(address);
+    if (this.hasTimeFor(address, queuedMillis)) {
+      if (isBack) this.release(address);
       return undefined;
+    }
+    if (this.isExempt(transaction, hash)) return undefined;
     this.refused[place] = mark;
-    this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
+    const refusals = this.refusals.obtain(address, never);
+    refusals.atMillis = performance.now();
+    if (!this.wasHeld) refusals.byLongMillis = refusals.atMillis;
     // Those who were refused together should not return together.
     return Math.ceil((this.node.consensus.slots.U * (1 + Math.random())) / 2);
   }
@@ -119,8 +128,17 @@ export class Door {
 
   /** It has been refused lately, and is held to a short queue. */
   isHeld(address: string): boolean {
-    const { atMillis = -Infinity } = this.refusals.obtain(address, () => undefined) ?? {};
-    return performance.now() < atMillis + HELD_UNITS * this.node.consensus.slots.U;
+    return this.isLately(this.refusals.obtain(address, () => undefined)?.atMillis);
+  }
+
+  /** Otherwise each of its payments could be refused once, for ever. */
+  private release(address: string): void {
+    const { byLongMillis } = this.refusals.obtain(address, () => undefined) ?? {};
+    if (!this.isLately(byLongMillis)) this.refusals.delete(address);
+  }
+
+  private isLately(millis = -Infinity): boolean {
+    return performance.now() < millis + HELD_UNITS * this.node.consensus.slots.U;
   }
 
   private hasTimeFor(address: string, queuedMillis: number): boolean {
