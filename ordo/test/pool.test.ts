@@ -280,6 +280,19 @@ test("transactions never seen here close gaps, and make others stale", async () 
   assert.deepEqual([ready(), statusOf("b 0")], [["a 1", "b 1"], "dropped"]);
 });
 
+test("with short slots, only a gap or a reorg has one that waits validated again within 2U", async () => {
+  const { submit, move, validated } = newPool(100, new Map(), 100, true, 4);
+  submit("a 0", "b 1");
+  async function validatedAt(retracted: string[]): Promise<string> {
+    validated.length = 0;
+    await move({}, retracted, []);
+    return validated.map(([sender]) => sender).join("");
+  }
+  const seen = [];
+  for (const retracted of [[], [], [], [], [], [], ["x"]]) seen.push(await validatedAt(retracted));
+  assert.deepEqual(seen, ["b", "b", "b", "b", "ab", "b", "xab"]);
+});
+
 test("an abandoned block's transactions return, unless the new chain has them", async () => {
   const { submit, ready, move, statusOf } = newPool();
   await move({ a: 2, b: 1 }, [], ["a 0", "a 1", "b 0"]);

@@ -48,6 +48,7 @@ export function newPool(
   records = new Map<string, unknown>(),
   keptCount = 10_000,
   caughtUp = true,
+  patientHeads?: number,
 ) {
   const nonce = (at: Header, sender: string) =>
     (at as unknown as Record<string, number>)[sender] ?? 0;
@@ -81,7 +82,12 @@ export function newPool(
   };
   const validateAll = async (at: Header, all: Buffer[]) =>
     all.map((bytes) => ({ answer: chain.validate(at, bytes), millis: 0.1 }));
-  const pool = new Pool(Object.assign(chain, { validateAll }), head({}), 1024 * count);
+  const pool = new Pool(
+    Object.assign(chain, { validateAll }),
+    head({}),
+    1024 * count,
+    patientHeads,
+  );
   const statuses = new Map<string, unknown>();
   pool.on("status", (hash, status) => statuses.set(hash, status));
   /** A block's hash is its body. */

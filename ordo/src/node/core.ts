@@ -19,6 +19,8 @@ import type { Config } from "./config.js";
 import { Records } from "./records.js";
 import { Time } from "./time.js";
 
+const LINGERING_UNITS = 2;
+
 interface Events {
   /** A block is live and whole, and not yet executed unless it is the node's own. */
   whole: [Header, Body];
@@ -98,7 +100,9 @@ export abstract class Core extends EventEmitter<Events> {
     this.tree = this.consensus.tree;
     const { head, finalized } = this.tree;
     this.told = { head: head.header, finalized: finalized.header, voting: 0, alarm: false };
-    this.pool = new Pool(this.chain, head.header);
+    // With short slots, any queue at all outlasts two heads.
+    const patientHeads = this.consensus.slots.inSlots(LINGERING_UNITS) - 1;
+    this.pool = new Pool(this.chain, head.header, undefined, patientHeads);
   }
 
   abstract wake(): void;

@@ -125,6 +125,8 @@ export class Pool extends EventEmitter<{
     >,
     private head: Header,
     private readonly capacity = CAPACITY,
+    /** One that is ready lingers once more heads than this have come since it was validated. */
+    private readonly patientHeads = 1,
   ) {
     super();
     this.arrivals = new Arrivals(capacity, {
@@ -531,7 +533,8 @@ export class Pool extends EventEmitter<{
     for (let rechecks = 0; looks > 0 && rechecks < RECHECKS_PER_HEAD; looks -= LOOKS_AT_ONCE) {
       for (const key of this.senders.next(Math.min(looks, LOOKS_AT_ONCE))) {
         const [entry] = this.accounts.get(key)!.run;
-        if (entry.rank !== NOT_READY && entry.checkedAt >= this.heads - 1) continue;
+        const patience = entry.checkedAt < this.retractedAt ? 1 : this.patientHeads;
+        if (entry.rank !== NOT_READY && entry.checkedAt >= this.heads - patience) continue;
         this.reconsider(entry);
         rechecks++;
       }
