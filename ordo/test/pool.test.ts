@@ -281,11 +281,13 @@ test("transactions never seen here close gaps, and make others stale", async () 
 });
 
 test("with short slots, only a gap or a reorg has one that waits validated again within 2U", async () => {
-  const { submit, move, validated } = newPool(100, new Map(), 100, true, 4);
+  const { submit, pool, validated } = newPool(100, new Map(), 100, true, 4);
   submit("a 0", "b 1");
   async function validatedAt(retracted: string[]): Promise<string> {
     validated.length = 0;
-    await move({}, retracted, []);
+    const bodies = retracted.map((text) => [transaction(text)]);
+    pool.moveHead({ number: 0 } as Header, bodies, []);
+    await until("all are validated", () => pool.arrivals.isIdle);
     return validated.map(([sender]) => sender).join("");
   }
   const seen = [];
