@@ -88,7 +88,8 @@ class SmallDiskTest {
   private static void grow(TestChain chain) {
     Header tip = chain.store.finalized();
     for (int i = 0; i < FINALIZED_AT_ONCE; i++) {
-      Body body = new Body(Stream.generate(() -> transaction(chain)).limit(TRANSACTIONS_A_BLOCK).toList());
+      Body body =
+          new Body(Stream.generate(() -> transaction(chain)).limit(TRANSACTIONS_A_BLOCK).toList());
       Header parent = tip;
       tip =
           new UnsealedHeader(
