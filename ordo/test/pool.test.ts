@@ -310,6 +310,7 @@ function arrivalsWith(capacity: number, check: (transaction: Buffer) => number, 
     head: () => head,
     validateAll: async (_, all) =>
       all.map((it) => ({ answer: { refused: "" }, millis: check(it) })),
+    outlasts: () => false,
     take: () => priority,
   });
 }
@@ -328,6 +329,43 @@ test("an answer is not taken if the head has moved since it was asked for", asyn
     pool.arrivals.add(hashOf(transaction(text)), transaction(text), "peer");
   await until("all are validated", () => pool.arrivals.isIdle);
   assert.deepEqual(ready(), ["a 1 0"]);
+});
+
+test("an answer at the last head is taken, unless the move touched its sender or its era", async () => {
+  const { node, pool, submit, ready, validated } = newPool();
+  const { validateAll } = node.chain as unknown as Chain;
+  submit("payer 0");
+  Object.assign(node.chain, {
+    async validateAll(at: Header, all: Buffer[]) {
+      const head = { number: 1, payer: 1, included: 1, late: 1 } as unknown as Header;
+      if (at.number === 0 && all.length > 1) {
+        pool.moveHead(head, [], [["payer 0", "included 0"].map(transaction)]);
+        submit("late 2");
+      }
+      return validateAll(at, all);
+    },
+  });
+  const again = ["included 1", "payer 1", "brief 0 0 1", "late 1"];
+  const texts = ["first 0", "idle 0", "idle 1", "included 0", ...again];
+  for (const text of texts) {
+    pool.arrivals.add(hashOf(transaction(text)), transaction(text), "peer");
+    if (text === "first 0") await until("its cost is known", () => pool.arrivals.isIdle);
+  }
+  await until("all are validated", () => pool.arrivals.isIdle);
+  const twice = validated.filter((text, index) => validated.indexOf(text) < index);
+  assert.deepEqual(
+    twice.filter((it) => texts.includes(it)),
+    again,
+  );
+  assert.deepEqual(ready().sort(), [
+    "first 0",
+    "idle 0",
+    "idle 1",
+    "included 1",
+    "late 1",
+    "late 2",
+    "payer 1",
+  ]);
 });
 
 test("a higher tip waits behind no flood, even one from its own origin", async () => {

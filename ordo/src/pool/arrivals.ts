@@ -61,8 +61,10 @@ interface Host {
     all: Transaction[],
     isBehind: boolean,
   ): Promise<{ answer: Answer; millis: number }[]>;
-  /** For an answer at the head. Gives its priority, if it is pooled. */
-  take(arrival: Arrival, answer: Answer): Priority | void;
+  /** For an answer at a block that is no longer the head: whether it will still do. */
+  outlasts(at: Header, arrival: Arrival, answer: Answer): boolean;
+  /** Gives its priority, if it is pooled. */
+  take(arrival: Arrival, answer: Answer, at: Header): Priority | void;
 }
 
 const bySize = (origin: string, { transaction }: Item) =>
@@ -161,8 +163,7 @@ export class Arrivals {
     // The rest of the message that brought this one.
     await new Promise(setImmediate);
     while (this.turns.length > 0 && !this.isStopped) {
-      const batch = this.chooseBatch();
-      while (batch.length > 0 && !(await this.validate(batch)));
+      for (let batch = this.chooseBatch(); batch.length > 0;) batch = await this.validate(batch);
     }
     this.batches--;
   }
@@ -204,28 +205,38 @@ export class Arrivals {
     return this.costs.obtain(origin, () => ({ millis: BATCH_MILLIS }));
   }
 
-  /** Returns false if the head has moved meanwhile, so that they must be validated again. */
-  private async validate(batch: Sent[]): Promise<boolean> {
+  /** Gives those that must be validated again, since the head has moved meanwhile. */
+  private async validate(batch: Sent[]): Promise<Sent[]> {
     const head = this.host.head();
     const transactions = batch.map(({ item }) => item.transaction);
     const isBehind = this.waiting.size > BEHIND_COUNT;
     const results = await this.host.validateAll(head, transactions, isBehind).catch(orDropped);
     return new Promise((resolve) => {
       SHARES.pool.run(() => {
-        const holds = !!results && head === this.host.head();
-        if (holds && !this.isStopped) this.takeAll(batch, results);
-        resolve(holds || this.isStopped);
+        if (this.isStopped) resolve([]);
+        else resolve(results ? this.takeAll(head, batch, results) : batch);
       }, "arrivals");
     });
   }
 
-  private takeAll(batch: Sent[], results: { answer: Answer; millis: number }[]): void {
+  private takeAll(
+    at: Header,
+    batch: Sent[],
+    results: { answer: Answer; millis: number }[],
+  ): Sent[] {
+    const hasMoved = at !== this.host.head();
+    const again: Sent[] = [];
     const totals = new Map<Queue, { count: number; millis: number; chargedMillis: number }>();
     let lastMillis = performance.now();
     for (const [index, { item, queue, millis }] of batch.entries()) {
+      const { answer } = results[index];
+      if (item.isWaiting && hasMoved && !this.host.outlasts(at, item, answer)) {
+        again.push(batch[index]);
+        continue;
+      }
       if (item.isWaiting) {
         this.end(item);
-        const priority = this.host.take(item, results[index].answer);
+        const priority = this.host.take(item, answer, at);
         queue.priority = priority ?? queue.priority;
       }
       const total = totals.get(queue) ?? { count: 0, millis: 0, chargedMillis: 0 };
@@ -238,6 +249,7 @@ export class Arrivals {
       this.costOf(queue).millis = millis / count;
       this.turns.charge(queue.origin, millis - chargedMillis);
     }
+    return again;
   }
 
   stop(): void {

@@ -112,6 +112,8 @@ export class Pool extends EventEmitter<{
   private reportedAt = 0;
   /** And when a block was last retracted, which may have been where an era began. */
   private retractedAt = 0;
+  /** The head before this one, and the senders that have had a pooled transaction in a block since. */
+  private last?: { head: Header; senders: Key[]; asSet?: Set<Key> };
   private submitted = 0;
   /** What outbids the last to go for want of room. It lapses once a block has made some. */
   private floor = 0n;
@@ -132,7 +134,8 @@ export class Pool extends EventEmitter<{
     this.arrivals = new Arrivals(capacity, {
       head: () => this.head,
       validateAll: (...input) => chain.validateAll(...input),
-      take: (arrival, answer) => this.take(arrival, answer),
+      outlasts: (...input) => this.outlasts(...input),
+      take: (...input) => this.take(...input),
     });
   }
 
@@ -292,12 +295,13 @@ export class Pool extends EventEmitter<{
     const id = shortId(hash);
     if (this.entries.has(id)) return { why: "pooled", reason: "already pooled" };
     const answer = validation ?? this.validate(transaction);
-    return this.admit({ id, hash, transaction }, answer, isLocal, isOffered);
+    return this.admit({ id, hash, transaction }, answer, this.heads, isLocal, isOffered);
   }
 
   private admit(
     { id, hash, transaction }: Arrival,
     result: Answer,
+    checkedAt: number,
     isLocal = false,
     isOffered = false,
   ): Refusal | undefined {
@@ -325,7 +329,7 @@ export class Pool extends EventEmitter<{
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
-      checkedAt: this.heads,
+      checkedAt,
       isPooled: false,
       offer: undefined,
     };
@@ -470,10 +474,26 @@ export class Pool extends EventEmitter<{
     this.arrivals.add(hash, transaction, queue, id);
   }
 
+  /** It does if it is ready, and the last move of the head would have left it alone in the pool. */
+  private outlasts(at: Header, { id }: Arrival, answer: Answer): boolean {
+    const { last } = this;
+    if (at !== last?.head || this.retractedAt === this.heads || "refused" in answer) return false;
+    const { sender, nonce, accountNonce, priority, lastBlock = Infinity } = answer;
+    if (priority >= REPORT_PRIORITY || lastBlock <= this.head.number) return false;
+    if (this.entries.has(id) || (last.asSet ??= new Set(last.senders)).has(sender)) return false;
+    // The block may have closed a gap.
+    const account = this.accounts.get(sender);
+    if (!account) return nonce === accountNonce;
+    return account.nonce === accountNonce && account.gap?.nonce === nonce;
+  }
+
   /** Returns its priority, if it is pooled. */
-  private take(arrival: Arrival, answer: Answer): Priority | undefined {
+  private take(arrival: Arrival, answer: Answer, at: Header): Priority | undefined {
     const entry = this.entries.get(arrival.id);
-    if (!entry) return this.admit(arrival, answer) ? undefined : (answer as Validation).priority;
+    if (!entry) {
+      const refusal = this.admit(arrival, answer, this.heads - Number(at !== this.head));
+      return refusal ? undefined : (answer as Validation).priority;
+    }
     if (entry.hash !== arrival.hash) return undefined;
     this.recheck(entry, answer);
     return entry.isPooled ? entry.priority : undefined;
@@ -493,6 +513,8 @@ export class Pool extends EventEmitter<{
   }
 
   moveHead(head: Header, retracted: Iterable<Body>, enacted: Iterable<Body>): void {
+    const senders: Key[] = [];
+    this.last = { head: this.head, senders };
     this.head = head;
     this.heads++;
     this.floor = 0n;
@@ -511,6 +533,7 @@ export class Pool extends EventEmitter<{
         if (entry?.hash !== hash) continue;
         this.remove(entry);
         const { account, nonce } = entry;
+        senders.push(account.key);
         if (account.run.length > 0) nonces.set(account, Math.max(account.nonce, nonce + 1));
       }
     }
