@@ -2,6 +2,7 @@ import type { Line } from "../common/record.js";
 import { checkHalts, checkNoFalseHalt } from "./divergence.js";
 import { Evidence } from "./evidence.js";
 import { checkIssuance } from "./issuance.js";
+import { checkKeys } from "./keys.js";
 import { checkProgress } from "./progress.js";
 import { Reads } from "./reads.js";
 import { Rivals } from "./rivals.js";
@@ -21,6 +22,7 @@ export function check(lines: Line[]): Verdicts {
   new Reads(evidence, rivals).check();
   new Transactions(evidence, rivals).check();
   checkIssuance(evidence);
+  checkKeys(evidence, signatures);
   checkProgress(evidence);
   noteSize(evidence);
   return evidence.verdicts;

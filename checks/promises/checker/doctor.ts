@@ -7,6 +7,7 @@ import { EVENTS_KEY, hashOf } from "../common/program.js";
 import type { Line } from "../common/record.js";
 import { check } from "./check.js";
 import { alsoSaying, answerTo, flipped, type Lie, saying } from "./lies.js";
+import { operatorLies } from "./operator-lies.js";
 import { paymentLies } from "./payment-lies.js";
 import { Runs } from "./runs.js";
 
@@ -20,6 +21,7 @@ export function doctor(lines: Line[]): boolean {
     ...chainLies(runs),
     ...otherLies(runs),
     ...paymentLies(runs),
+    ...operatorLies(runs),
   ]) {
     const at = lines.findLastIndex(fits);
     if (at < 0) {

@@ -45,6 +45,18 @@ export function paymentLies(runs: Runs): Lie[] {
       },
     },
     {
+      promise: 391,
+      name: "invalid, for a payment that is final",
+      fits: answerTo("tessera_submitAndWait"),
+      tell: (line) => [{ ...line, result: undefined, error: { code: Code.Invalid } }],
+    },
+    {
+      promise: 27,
+      name: "no receipt, from a search of its block",
+      fits: answerTo("tessera_receipt", ({ result }) => result.receipt),
+      tell: saying((result) => ({ ...result, receipt: null })),
+    },
+    {
       promise: 400,
       name: "a batch that is silent about a call that failed",
       fits: receiptWith("ItemFailed"),

@@ -1,4 +1,4 @@
-// Time: recovery, progress, crashes and hangs (P21, P22, P40, P50 and P72).
+// Time: recovery, progress, crashes and hangs (P21, P22, P40, P50, P72, P420 and P421).
 
 import { Code } from "../common/answers.js";
 import type { Line } from "../common/record.js";
@@ -17,6 +17,9 @@ export function checkProgress(evidence: Evidence): void {
   checkCrashesAndHangs(evidence);
   evidence.runs.linesOf("healed").forEach((line) => checkRecovery(evidence, line));
   evidence.runs.linesOf("had-quorum").forEach((line) => checkPauses(evidence, line));
+  for (const line of evidence.runs.linesOf("keeps-to-mesh")) {
+    evidence.verdicts.hold(421, line.role === 0 && line.fed === 0, "left-the-mesh", line);
+  }
   const { chain } = evidence.finality;
   for (const { number } of chain.filter(({ set, number }) => set && number > 0)) {
     evidence.verdicts.hold(50, chain.length > number + 1, "nothing-final-after-a-change-of-set");

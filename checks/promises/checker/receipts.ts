@@ -1,9 +1,10 @@
-// Receipts and feeds, which only Kestrel serves: P390, P392, P393, P400 to P402 and P404.
+// Receipts and feeds, which only Kestrel serves: P390 to P393, P400 to P402 and P404.
 
 import { isDeepStrictEqual } from "node:util";
 import { decodeAddress } from "@polkadot/util-crypto";
 import { hex } from "../../history/scale.js";
 import { Code } from "../common/answers.js";
+import { hashOf } from "../common/program.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
@@ -11,7 +12,10 @@ import type { Event } from "./model.js";
 import type { Rivals } from "./rivals.js";
 import { promisesOf } from "./wrapped.js";
 
-export const RECEIPT_METHODS = ["tessera_receiptByNonce", "tessera_events"];
+const BY_TRANSACTION = ["tessera_receipt", "tessera_submitAndWait"];
+export const RECEIPT_METHODS = ["tessera_receiptByNonce", "tessera_events", ...BY_TRANSACTION];
+const TRY_AGAIN: number[] = [Code.NoAnswer, Code.CatchingUp, Code.Behind];
+const SEND_AGAIN = [...TRY_AGAIN, Code.NoRoom, Code.Halted, Code.Unconfirmed];
 /** Events are kept as long as bodies (spec N11, R6.1). */
 const KEPT_BLOCKS = 4095;
 const FED_EVENTS = ["Transfer", "Referenced", "TransactionFeePaid"];
@@ -20,15 +24,22 @@ const UNMODELLED_EVENTS = /^(Extrinsic|TransactionFeePaid|NewAccount|Reserved|Un
 const idOf = (address: string) => hex(Buffer.from(decodeAddress(address)));
 
 export class Receipts {
+  private readonly places = new Map<string, { block: Block; index: number }>();
+
   constructor(
     private readonly evidence: Evidence,
     private readonly rivals: Rivals,
-  ) {}
+  ) {
+    for (const block of evidence.finality.chain) {
+      block.body?.forEach(({ hash }, index) => this.places.set(hash, { block, index }));
+    }
+  }
 
   /** `joinedAt` is the block at which the node joined, or negative. */
   check(line: Line, joinedAt: number, show: () => string): void {
     const { verdicts, finality } = this.evidence;
     const { method, params, result, error } = line;
+    if (BY_TRANSACTION.includes(method)) return this.checkFinalOne(line, joinedAt, show);
     const isFeed = method === "tessera_events";
     const winner = isFeed
       ? undefined
@@ -38,8 +49,7 @@ export class Receipts {
       const mayLack = number <= joinedAt || number < finality.chain.length - KEPT_BLOCKS;
       verdicts.hold(392, mayLack, "forgot-events", line, show);
     } else if (error) {
-      const isAllowed = [Code.NoAnswer, Code.CatchingUp, Code.Behind].includes(error.code);
-      verdicts.hold(28, isAllowed, "wrong-error", line, show);
+      verdicts.hold(28, TRY_AGAIN.includes(error.code), "wrong-error", line, show);
     } else if ((result.finalized.number ?? result.finalized) >= finality.chain.length) {
       // The record can end before the recorder hears of the last blocks.
     } else if (isFeed) {
@@ -62,6 +72,27 @@ export class Receipts {
         show,
       );
       if (result.receipt) verdicts.hold(392, true, "forgot-events");
+    }
+  }
+
+  /** The recorder names only a transaction that this node has finalized. */
+  private checkFinalOne(line: Line, joinedAt: number, show: () => string): void {
+    const { verdicts, finality } = this.evidence;
+    const { method, params, result, error } = line;
+    const isSent = method === "tessera_submitAndWait";
+    const place = this.places.get(isSent ? hashOf(params[0]) : params[0]);
+    if (!place) return;
+    const { block, index } = place;
+    const receipt = isSent ? result : result?.receipt;
+    const promises = isSent ? [390, 391] : [390];
+    if (receipt) {
+      verdicts.hold(promises, isReceiptOf(block, index, receipt), "wrong-receipt", line, show);
+    } else if (error?.code === Code.Pruned || result?.searchedFrom > block.number) {
+      const mayLack = block.number <= joinedAt || block.number < finality.chain.length - KEPT_BLOCKS;
+      verdicts.hold(392, mayLack, "forgot-events", line, show);
+    } else {
+      const isAllowed = (isSent ? SEND_AGAIN : TRY_AGAIN).includes(error?.code);
+      verdicts.hold(isSent ? 391 : 27, isAllowed, "denied-a-final-transaction", line, show);
     }
   }
 

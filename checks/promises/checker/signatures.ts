@@ -17,7 +17,7 @@ const IN_FLIGHT_MILLIS = 500;
 
 type Heard = Signed & { time: number };
 
-/** Every seal and vote of a record. It judges P3, P6, P9 to P12, P14 and P45. */
+/** Every seal and vote of a record. It judges P3, P6, P9 to P12, P14, P45 and part of P441. */
 export class Signatures {
   private readonly inPlace = new Map<string, Heard[]>();
   private readonly heard = new Map<Hex, Heard[]>();
@@ -60,6 +60,9 @@ export class Signatures {
     const promises = [signed.slot ? 9 : 10];
     if (node?.isPaired) promises.push(45);
     if (hasLost(/switched/, rival)) promises.push(14);
+    if (runs.linesOf("moved").some((it) => it.key === key && it.since < signed.time)) {
+      promises.push(441);
+    }
     const deed = second ? "signed-twice" : "passed-twice";
     const kind = hasLost(/old-mirror/, rival) ? `${deed}-with-an-old-mirror` : deed;
     const detail = () => `${key} ${placeOf(signed)}: ${choiceOf(rival!)} and ${choiceOf(signed)}`;
@@ -148,9 +151,14 @@ export class Signatures {
       this.enter(log.key, { ...vote, target: vote.hash, time: line.time });
     }
     if (!log.trusted) return;
+    // A retired log answers only for the time until its key was taken away.
+    const move = runs
+      .linesOf("moved")
+      .findLast(({ key, from, since }) => key === log.key && from === line.node && since < line.time);
+    const until = Math.min(line.sent, log.retired && move ? move.removed : Infinity);
     for (const signed of this.heardFrom(log.key)) {
       const { slot, round, kind, time } = signed;
-      if (time >= line.sent || time <= line.sent - AUDITED_MILLIS) continue;
+      if (time >= until || time <= line.sent - AUDITED_MILLIS) continue;
       const isHeld = isInLog(log, signed) || isBarredByLog(log, signed);
       const wasRestored = !isHeld && runs.hasLost(line.node, /old-mirror/, time, line.time);
       const violation = wasRestored ? "forgot-with-its-mirror" : "signature-not-in-the-log";

@@ -30,6 +30,12 @@ export type LineType =
   | "gave-up"
   /** The sum of all balances at a finalized block, and its total issuance. */
   | "issuance"
+  /** A key has gone from one running node to another. */
+  | "moved"
+  /** A key's metric of rewards, between two finalized balances of its account. */
+  | "rewards"
+  /** The place in the trees of a node that must have none. */
+  | "keeps-to-mesh"
   | "closed"
   | "header"
   | "vote";

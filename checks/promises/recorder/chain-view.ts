@@ -8,6 +8,8 @@ import type { Machine } from "./machine.js";
 
 interface Block extends Header {
   body?: Transaction[];
+  /** The bytes of one small transaction in it. */
+  sample?: Hex;
 }
 
 interface Want {

@@ -111,6 +111,15 @@ export class Machine {
     return command(launcher(this.client), "identity", "--config", this.config);
   }
 
+  /** The first series of that name. It is NaN if there is none, or no answer. */
+  async metric(name: string): Promise<number> {
+    const page = await fetch(`http://${this.host}:${Port.Status}/metrics`).then(
+      (response) => response.text(),
+      () => "",
+    );
+    return Number(new RegExp(`^${name}(?:{.*})? (.*)`, "m").exec(page)?.[1]);
+  }
+
   start(): void {
     if (this.process) return;
     const { name: node, client, plant } = this;

@@ -2,7 +2,7 @@
 
 import { accountKey, itemKey } from "../../attacks/protocol/transactions.js";
 import type { Hex } from "../../history/scale.js";
-import { EVENTS_KEY, itemPrefix, NUMBER_KEY } from "../common/program.js";
+import { EVENTS_KEY, hashOf, itemPrefix, NUMBER_KEY } from "../common/program.js";
 import { view } from "./chain-view.js";
 import { unknownBlocks, users } from "./genesis.js";
 import type { Machine } from "./machine.js";
@@ -57,6 +57,13 @@ function someFinalBlock({ finalized }: Machine): Hex {
   return chain[Math.max(0, luck.pick([...recent, ...old]))] ?? chain[1] ?? chain[0];
 }
 
+/** One that this node has finalized, so that sending it again can hide no loss. */
+function someFinalTransaction(node: Machine): Hex | undefined {
+  const block = view.blocks.get(someFinalBlock(node));
+  if (!block?.sample || block.number > node.finalized) return undefined;
+  return block.sample;
+}
+
 function someBlock(node: Machine): Hex | undefined {
   if (luck.chance(1 / 3)) return undefined;
   if (luck.chance(1 / 2)) return someFinalBlock(node);
@@ -78,6 +85,9 @@ export function askSomething(node: Machine): Promise<unknown> {
 export async function askAsShop(node: Machine): Promise<void> {
   if (node.client !== "kestrel") return;
   await ask(node, "tessera_receiptByNonce", ...someNonce());
+  const old = someFinalTransaction(node);
+  if (old) await ask(node, "tessera_receipt", hashOf(old));
+  if (old && luck.chance(0.2)) await ask(node, "tessera_submitAndWait", old);
   const from = Math.max(1, luck.pick([luck.below(view.height), view.height - luck.below(12)]));
   await ask(node, "tessera_events", [busyUser().id], from, 40);
 }

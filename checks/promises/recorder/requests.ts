@@ -6,10 +6,12 @@ import { Link, type Reply } from "../common/link.js";
 import { now } from "../common/time.js";
 import { view } from "./chain-view.js";
 import type { Connection, Machine } from "./machine.js";
-import { record } from "./run.js";
+import { luck, record } from "./run.js";
 
 /** The only question that ends a node's rest (spec R1.1). */
 const NEXT_NONCE = "system_accountNextIndex";
+/** In hex digits. */
+const SMALL = 2000;
 
 /** The fields that begin each line about a request. */
 interface Asked {
@@ -41,7 +43,9 @@ export async function ask(node: Machine, method: string, ...params: unknown[]): 
     if (method === "tessera_status") node.status = result;
     if (method === "chain_getFinalizedHead") view.follow(result);
     if (method === "chain_getBlock") {
-      view.seeJson(result.block.header).body ??= transactionsOf(result.block).map(readTransaction);
+      const [block, all] = [view.seeJson(result.block.header), transactionsOf(result.block)];
+      block.body ??= all.map(readTransaction);
+      block.sample ??= luck.pick(all.filter((it, at) => block.body![at].sender && it.length < SMALL));
     }
   });
 }

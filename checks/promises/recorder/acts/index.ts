@@ -5,10 +5,11 @@ import { plan, slots } from "../run.js";
 import { CHANGES } from "./changes.js";
 import { chaos } from "./chaos.js";
 import { LOST_DISKS } from "./disks.js";
+import { KEYS } from "./keys.js";
 import { LONG_OUTAGES, OUTAGES } from "./outages.js";
-import { ROUTES } from "./routes.js";
+import { ROUTES, TREES } from "./routes.js";
 
-const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, ...ROUTES, chaos };
+const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, ...ROUTES, ...KEYS, chaos };
 const SHORT = [
   "calm",
   "upgrade",
@@ -27,6 +28,7 @@ export const ACTS: Record<string, Act> = {
   calm: withQuorum(() => slots(8)),
   ...USUAL,
   ...LONG_OUTAGES,
+  ...TREES,
 };
 
 /** Those of a list with commas, or else the usual ones in an order that the seed decides. */

@@ -1,21 +1,23 @@
-// Full nodes that carry a validator's votes, and full nodes that rest (spec N5.1, N13.1).
+// Full nodes that carry a validator's votes, full nodes that rest, and the trees (spec N5.1, N13.1, N17).
 
 import { Peer } from "../../../attacks/harness/peer.js";
 import { Tag } from "../../../attacks/protocol/wire.js";
 import { Port, relayedNode } from "../../common/layout.js";
-import { until } from "../../common/time.js";
+import { now, until } from "../../common/time.js";
 import { view } from "../chain-view.js";
 import { type Act, bounce, next, oneOfEach, overAThird, start, stop } from "../faults.js";
-import { START_MILLIS, withQuorum } from "../faults.js";
+import { apart, cut, heal, pause, seated, START_MILLIS, withQuorum } from "../faults.js";
 import { genesis } from "../genesis.js";
 import type { Machine } from "../machine.js";
 import { hosts, kFull, nodes, oFull, others, SUBNET } from "../network.js";
-import { need, notStaged, plan, slots } from "../run.js";
+import { need, notStaged, plan, record, SLOT_MILLIS, slots } from "../run.js";
 
 const fullNodes = [kFull, oFull];
 /** A need lasts 20U, and a node may relay for 5U more. Payments from before the start still count. */
 const SLOTS_UNTIL_REST = 32;
 const ROUND_IN_STATUS = 81;
+/** A member takes a role only once it has run for 8U, and by chance. */
+const TREE_MILLIS = 180_000;
 
 function caughtUp(list: Machine[]): Promise<void> {
   const haveAll = () => list.every(({ status }) => status?.caughtUp);
@@ -72,6 +74,41 @@ async function restThenPay(): Promise<void> {
   await slots(4);
 }
 
+async function placeOf(node: Machine) {
+  const [role, fed] = await Promise.all(
+    ["role", "fed"].map((name) => node.metric(`kestrel_tree_${name}`)),
+  );
+  return { node, role, fed };
+}
+
+async function mustKeepToMesh(list: Machine[]): Promise<void> {
+  for (const { node, role, fed } of await Promise.all(list.map(placeOf))) {
+    record("keeps-to-mesh", { node: node.name, role, fed });
+  }
+}
+
+/** The roots and hubs, once some node relies on them: at most two, so that a quorum is left. */
+async function carriersAmong(list: Machine[]): Promise<Machine[]> {
+  for (const last = now() + TREE_MILLIS; now() < last; await slots(1)) {
+    const places = await Promise.all(list.map(placeOf));
+    const carriers = places.filter(({ role }) => role > 0).sort((a, b) => b.role - a.role);
+    if (carriers.length > 0 && places.some(({ role, fed }) => fed && role < 2)) {
+      return carriers.slice(0, 2).map(({ node }) => node);
+    }
+  }
+  notStaged("no tree formed");
+  return [];
+}
+
+const TREE_FAULTS: ((carriers: Machine[]) => Promise<unknown>)[] = [
+  (list) => stop(list).then(someFinality),
+  (list) => pause(list, 8 * SLOT_MILLIS, someFinality),
+  async (list) => {
+    cut(apart(list));
+    await Promise.all([slots(8), someFinality()]);
+  },
+];
+
 export const ROUTES: Record<string, Act> = {
   // Two other validators are down, so that finality needs both hidden ones.
   sentries: async () => {
@@ -106,5 +143,33 @@ export const ROUTES: Record<string, Act> = {
     await caughtUp(running);
     await withQuorum(restThenPay, 71)();
     nodes.forEach(meetEveryone);
+  },
+};
+
+/** A node takes a role only if it has time to spare, so crowded cores cannot stage this. */
+export const TREES: Record<string, Act> = {
+  // Three validators hide behind sentries, so that the others lack a quorum among their peers.
+  trees: async () => {
+    await slots(12);
+    await mustKeepToMesh(seated("kestrel"));
+    const hidden = [...seated("ordo"), ...seated("kestrel")].slice(0, 3);
+    const kestrels = others([...hidden, ...fullNodes]).filter(({ client }) => client === "kestrel");
+    const abstainer = plan.pick(seated("kestrel").filter((node) => !hidden.includes(node)));
+    const changed = [...hidden, ...fullNodes, abstainer];
+    await hide(hidden);
+    abstainer.configure({ "network.trees": false });
+    await bounce(changed);
+    for (const fault of plan.shuffle(TREE_FAULTS)) {
+      await caughtUp(nodes);
+      const carriers = await carriersAmong(kestrels);
+      if (carriers.length === 0) break;
+      await mustKeepToMesh([abstainer, ...hidden].filter(({ client }) => client === "kestrel"));
+      await withQuorum(async () => void (await fault(carriers)), 420)();
+      heal();
+      start(carriers);
+    }
+    await stop(changed);
+    abstainer.configure({ "network.trees": undefined });
+    changed.forEach(meetEveryone);
   },
 };
