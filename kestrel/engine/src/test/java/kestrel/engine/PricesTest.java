@@ -20,6 +20,8 @@ import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.wire.Status;
 import org.junit.jupiter.api.Test;
 
 class PricesTest {
@@ -39,6 +41,28 @@ class PricesTest {
     assertThat(pauses.getLast().millis()).isGreaterThan(5 * PeerStory.SLOT_MILLIS);
     bench.pass(1000);
     assertThat(bench.dropped()).isEmpty();
+  }
+
+  @Test
+  void aPeerPaysNothingForCheckingVotesThatTheNodeNeeds() {
+    assertThat(debtMillisAddedByVotesAt(bench.firstRound)).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aPeerPaysForGoodVotesOfAFarRound() {
+    assertThat(debtMillisAddedByVotesAt(new Position(bench.firstRound.setId(), 9)))
+        .isGreaterThanOrEqualTo(2);
+  }
+
+  /** Four signatures take 2.4 ms to pay for, and their message a seventh of that. */
+  private long debtMillisAddedByVotesAt(Position position) {
+    PeerId peer = bench.member(0);
+    bench.hear(peer, new Status(bench.genesis.id(), bench.genesis.id(), position));
+    flood(peer);
+    long beforeMillis = bench.take(Effect.Pause.class).getLast().millis();
+    bench.hear(peer, bench.prevotesAt(position, 0, 1, 2, 3));
+    assertThat(bench.verify()).isEqualTo(4);
+    return bench.take(Effect.Pause.class).getLast().millis() - beforeMillis;
   }
 
   @Test

@@ -97,9 +97,21 @@ public final class VoteFetch {
     return true;
   }
 
-  /** Returns the good votes. */
+  /**
+   * Returns the good votes, which must be held next. The peer pays nothing for those that the node
+   * needs: the set and the rounds bound them, and on short slots they cost more than a peer has.
+   */
   public List<Vote> checked(SignatureCheck.OfVotes check, int good) {
-    return unchecked.checked(check.peer(), check.votes(), good);
+    List<Vote> votes = unchecked.checked(check.peer(), check.votes(), good);
+    if (context.connections.get(check.peer()) instanceof Peer peer) {
+      context.charge(peer, -Prices.SIGNATURE * votes.stream().filter(this::isNeeded).count());
+    }
+    return votes;
+  }
+
+  private boolean isNeeded(Vote vote) {
+    return isNear(vote.ballot().position().round(), consensus.position())
+        && consensus.wouldHold(vote);
   }
 
   public void dropFarRounds() {
