@@ -51,6 +51,13 @@ public final class WaitLimit {
   private static final int TOLERATED_UNITS = 3;
   private static final int HELD_UNITS = 2;
   private static final int LONGEST_DELAY_UNITS = 2;
+
+  /**
+   * For what is refused again. A crowd that came back sooner would find no more room, and refusing
+   * it would take the cores that make room.
+   */
+  private static final int LONGEST_RETRY_UNITS = 4;
+
   private static final int TIPS = 63;
   private static final int MAX_ADDRESSES = 8_192;
 
@@ -264,8 +271,10 @@ public final class WaitLimit {
       overflowedMillis.put(address, wallMillis.getAsLong());
     }
     refusedMillis.put(address, wallMillis.getAsLong());
+    long mostMillis = units(hasReturned ? LONGEST_RETRY_UNITS : 1);
     // Those who were refused together should not return together.
-    return new SubmitResult.Busy(ThreadLocalRandom.current().nextLong(units(1) / 2, units(1) + 1));
+    return new SubmitResult.Busy(
+        ThreadLocalRandom.current().nextLong(mostMillis / 2, mostMillis + 1));
   }
 
   private long mostBacklog(boolean isHeld) {

@@ -194,6 +194,15 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void whatIsRefusedAgainIsAskedToStayAwayForLonger() {
+    floodUntilRefused();
+    Transaction late = sentBy(WALLET, 0, 0);
+    assertThat(((SubmitResult.Busy) submit(late, FLOOD)).retryAfterMillis()).isBetween(3000L, 6000L);
+    assertThat(((SubmitResult.Busy) submit(late, FLOOD)).retryAfterMillis())
+        .isBetween(12_000L, 24_000L);
+  }
+
+  @Test
   void anAddressIsHeldNoLongerOnceAllThatComeBackGetIn() {
     floodUntilRefused();
     finalize(fill(2000));
