@@ -3,6 +3,7 @@ package kestrel.protocol.signing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.BlockId;
@@ -31,8 +32,20 @@ public record SigningLog(
   public static final int LOST_LOG_UNITS = 16;
 
   public SigningLog {
-    slots = slots.stream().filter(slot -> slot > slotFloor).sorted().distinct().toList();
-    votes = votes.stream().filter(vote -> vote.position().isAfter(floor)).toList();
+    slots = slotsAbove(slotFloor, slots);
+    votes = votesAbove(floor, votes);
+  }
+
+  // A start makes tens of thousands of logs before anything is compiled, when streams are slow.
+
+  private static List<Long> slotsAbove(long slotFloor, List<Long> slots) {
+    return slots.isEmpty() ? List.of() : List.copyOf(new TreeSet<>(slots).tailSet(slotFloor, false));
+  }
+
+  private static List<Ballot> votesAbove(Position floor, List<Ballot> votes) {
+    List<Ballot> above = new ArrayList<>(votes);
+    above.removeIf(vote -> !vote.position().isAfter(floor));
+    return List.copyOf(above);
   }
 
   public static SigningLog empty(Key key, boolean trusted) {
