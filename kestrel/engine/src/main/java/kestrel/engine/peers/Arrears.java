@@ -9,7 +9,7 @@ package kestrel.engine.peers;
 public final class Arrears {
   private static final int BEHIND_UNITS = 2;
 
-  /** In T. It is time enough to hear a quorum, and then to wait for a twin's vote. */
+  /** In T. It is time enough to hear a quorum, to wait for a twin's vote, and to claim. */
   private static final int LONGEST_LISTENING = 5;
 
   private final PeerContext context;
@@ -57,8 +57,8 @@ public final class Arrears {
   }
 
   /**
-   * A restarted key's wait for a twin (S13.2) would begin anew after a rest. So it is served first,
-   * while the node imports, and the key can claim as soon as those blocks are done.
+   * A restarted key's wait for a twin (S13.2) would begin anew after a rest. So it is served first, and
+   * the key's claim is finalized while the node imports.
    */
   private boolean listensFirst() {
     listensUntilMillis =

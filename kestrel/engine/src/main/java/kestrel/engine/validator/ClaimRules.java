@@ -69,10 +69,10 @@ public final class ClaimRules {
     }
   }
 
-  /** S13.2: whether a key of this node has yet to hear the others out, before it may claim. */
+  /** S13.2: whether a key of this node has yet to hear the others out, and beat with a claim. */
   public boolean isListening() {
-    return clock.timerMillis() < heardOutMillis
-        && keys.members().stream().anyMatch(own -> !own.voting && own.isTrusted());
+    return keys.members().stream()
+        .anyMatch(own -> !own.voting && own.isTrusted() && own.sentClaim == null);
   }
 
   /** S13.2: there is no vote of a twin to wait for. */
