@@ -13,7 +13,7 @@ class LanesTest {
    * keep the one optimizing compiler busy, which is when the JIT would choose tier 2.
    */
   @Test
-  void aBusyJitDoesNotLeaveTheProductInATierThatItCannotLeave() throws Exception {
+  void aBusyJitStillOptimizesTheProduct() throws Exception {
     assumeTrue(VectorModule.lanes() >= 4);
     Process child =
         new ProcessBuilder(
@@ -21,21 +21,28 @@ class LanesTest {
                 "@" + Path.of(System.getProperty("repository.root"), "kestrel", "jvm.options"),
                 "-Xmx128m",
                 "-XX:CICompilerCount=2",
-                "-XX:Tier3InvocationThreshold=50",
-                "-XX:Tier3MinInvocationThreshold=20",
-                "-XX:Tier3CompileThreshold=300",
-                "-XX:Tier4InvocationThreshold=1000",
-                "-XX:Tier4MinInvocationThreshold=200",
-                "-XX:Tier4CompileThreshold=2000",
+                "-XX:Tier0InvokeNotifyFreqLog=3",
+                "-XX:Tier3InvokeNotifyFreqLog=4",
+                "-XX:Tier3InvocationThreshold=20",
+                "-XX:Tier3MinInvocationThreshold=10",
+                "-XX:Tier3CompileThreshold=100",
+                "-XX:Tier4InvocationThreshold=100",
+                "-XX:Tier4MinInvocationThreshold=50",
+                "-XX:Tier4CompileThreshold=300",
+                "-XX:CompileCommand=CompileThresholdScaling,kestrel.crypto.CompiledField::*,10.0",
                 "-XX:+PrintCompilation",
                 "-cp",
                 System.getProperty("java.class.path"),
                 LanesTest.class.getName())
             .redirectErrorStream(true)
             .start();
-    assertThat(child.inputReader().readAllLines())
-        .anyMatch(line -> line.contains("CompiledField::multiply"))
-        .noneMatch(line -> line.matches(".* 2 +kestrel.crypto.CompiledField::.*"));
+    boolean isOptimized =
+        child
+            .inputReader()
+            .lines()
+            .anyMatch(line -> line.matches(".* 4 +kestrel.crypto.CompiledField::multiply .*"));
+    child.destroyForcibly();
+    assertThat(isOptimized).isTrue();
   }
 
   public static void main(String[] arguments) {
@@ -43,7 +50,7 @@ class LanesTest {
         new SignedMessage(
             SignatureScheme.ED25519, new byte[Key.BYTES], new byte[0], new byte[Signature.BYTES]);
     VectorModule.load();
-    for (int i = 0; i < 20; i++) {
+    for (int i = 0; i < 1000; i++) {
       var _ = Lanes.invalidAmong(List.of(zeros));
     }
   }

@@ -50,6 +50,22 @@ class ClaimsTest {
     assertThat(story.node.unechoedClaims()).containsExactly(claim().toChallenge());
   }
 
+  /** N13: a node that then rested would send it only once it had caught up. */
+  @Test
+  void arrearsArePutOffUntilAHeartbeatHasTheClaim() {
+    story.restartUnheard();
+    story.atSlot(3);
+    story.beat(1, 2, 3);
+    story.slowDown(Effect.Sign.class::isInstance);
+    story.at(story.now + 2 * Story.T);
+    assertThat(story.keyState().claim()).isNotNull();
+    assertThat(story.node.isListeningForTwins()).isTrue();
+
+    story.finishOne();
+
+    assertThat(story.node.isListeningForTwins()).isFalse();
+  }
+
   @Test
   void aFreshBlockWithoutTheClaimAdmitsNoKey() {
     story.restartUnheard();
