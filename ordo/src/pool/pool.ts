@@ -14,13 +14,12 @@ import type { Body, Hash, Header, Key, Transaction } from "../core/codec/block.j
 import { hashOf } from "../core/crypto.js";
 import { Rotation } from "../rotation.js";
 import type { Answer } from "../core/execution/validation.js";
-import { finish, type Steps } from "../steps.js";
-import { Arrivals, isSmall, weightOf } from "./arrivals.js";
+import type { Steps } from "../steps.js";
+import { Arrivals, isSmall, weightOf, type Arrival } from "./arrivals.js";
 import { BuildingOrder } from "./building.js";
 import {
   ABOVE_ALL,
   higher,
-  highestFirst,
   leastToReplace,
   lower,
   REPORT_PRIORITY,
@@ -88,8 +87,8 @@ type Named = Pick<Validation, "sender" | "nonce">;
 export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
 
 export class Pool extends EventEmitter<{
-  added: [Hash, isLocal: boolean];
-  status: [Hash, "future" | "ready" | "dropped"];
+  added: [Entry, isLocal: boolean];
+  status: [Hash, "future" | "ready" | "dropped", Entry];
 }> {
   /** By short id, oldest first. */
   readonly entries = new Map<string, Entry>();
@@ -126,12 +125,14 @@ export class Pool extends EventEmitter<{
     >,
     private head: Header,
     private readonly capacity = CAPACITY,
+    /** One that is ready lingers once more heads than this have come since it was validated. */
+    private readonly patientHeads = 1,
   ) {
     super();
     this.arrivals = new Arrivals(capacity, {
       head: () => this.head,
       validateAll: (...input) => chain.validateAll(...input),
-      take: (hash, transaction, answer) => this.take(hash, transaction, answer),
+      take: (arrival, answer) => this.take(arrival, answer),
     });
   }
 
@@ -146,9 +147,9 @@ export class Pool extends EventEmitter<{
 
   /** What outbids all but the best `count` that are ready. A heavy sender's tips may never be paid. */
   priorityWithin(count: number): Priority {
-    const ready = [...this.entries.values()].filter(({ rank }) => rank !== NOT_READY);
-    const ranks = ready.map(({ account, rank }) => (this.isHeavy(account) ? 0n : rank));
-    return (ranks.sort(highestFirst).at(count) ?? NOT_READY) + 1n;
+    if (this.readyCount <= count) return 0n;
+    const ranks = this.ofAllReady(({ account, rank }) => (this.isHeavy(account) ? 0n : rank));
+    return ranks[ranks.length - 1 - count] + 1n;
   }
 
   /** Each sender's, in the order of their nonces. */
@@ -187,13 +188,12 @@ export class Pool extends EventEmitter<{
   }
 
   /**
-   * R1.1: drops those of a sender's that a reorg has killed, or only the one with that nonce. To
+   * R1.1: drops those of a sender's that a reorg has killed. To
    * validate the whole pool after each reorg would take too long.
    */
-  *droppingDead(key: Key, nonce?: number): Steps<void> {
-    const run = this.accounts.get(key)?.run ?? [];
-    for (const entry of run.filter((it) => (nonce ?? it.nonce) === it.nonce)) {
-      if (!this.mayHaveLost(entry.hash) || this.entry(entry.hash) !== entry) continue;
+  *droppingDead(key: Key): Steps<void> {
+    for (const entry of [...(this.accounts.get(key)?.run ?? [])]) {
+      if (!entry.isPooled || entry.checkedAt >= this.retractedAt) continue;
       this.recheck(entry);
       yield;
     }
@@ -212,8 +212,15 @@ export class Pool extends EventEmitter<{
 
   /** Ascending. */
   readyPriorities(): BigUint64Array {
-    const ready = [...this.entries.values()].filter(({ rank }) => rank !== NOT_READY);
-    return BigUint64Array.from(ready, ({ priority }) => priority).sort();
+    return this.ofAllReady(({ priority }) => priority);
+  }
+
+  private ofAllReady(priorityOf: (entry: Entry) => Priority): BigUint64Array {
+    const all = new BigUint64Array(this.readyCount);
+    let count = 0;
+    for (const entry of this.entries.values())
+      if (entry.rank !== NOT_READY) all[count++] = priorityOf(entry);
+    return all.sort();
   }
 
   /** For one that will soon be validated. */
@@ -243,6 +250,12 @@ export class Pool extends EventEmitter<{
     return this.weight + weightOf(transaction) <= this.capacity;
   }
 
+  /** Most come in order, and then no run is searched. */
+  private rivalOf({ sender, nonce }: Named): Entry | undefined {
+    const last = this.accounts.get(sender)?.run.findLast((it) => it.nonce <= nonce);
+    return last?.nonce === nonce ? last : undefined;
+  }
+
   /** X11: only a tip replaces what is pooled, or what leads a record. */
   refusalAsRival(
     transaction: Transaction,
@@ -250,9 +263,13 @@ export class Pool extends EventEmitter<{
     name: Named,
     isOffered = false,
   ): Refusal | undefined {
-    if (this.accounts.has(name.sender)) finish(this.droppingDead(name.sender, name.nonce));
-    const pooled = this.accounts.get(name.sender)?.run.find(({ nonce }) => nonce === name.nonce);
+    let pooled = this.rivalOf(name);
+    if (pooled && pooled.checkedAt < this.retractedAt) {
+      this.recheck(pooled);
+      pooled = this.rivalOf(name);
+    }
     const leader = isOffered ? undefined : this.leaderAt(name);
+    if (!pooled && !leader) return undefined;
     const tips = pooled ? [this.tipOf(pooled.transaction)] : [];
     if (leader && leader.hash !== hash) tips.push(leader.tip());
     if (tips.length === 0) return undefined;
@@ -274,7 +291,16 @@ export class Pool extends EventEmitter<{
   ): Refusal | undefined {
     const id = shortId(hash);
     if (this.entries.has(id)) return { why: "pooled", reason: "already pooled" };
-    const result = validation ?? this.validate(transaction);
+    const answer = validation ?? this.validate(transaction);
+    return this.admit({ id, hash, transaction }, answer, isLocal, isOffered);
+  }
+
+  private admit(
+    { id, hash, transaction }: Arrival,
+    result: Answer,
+    isLocal = false,
+    isOffered = false,
+  ): Refusal | undefined {
     if ("refused" in result) return { why: "invalid", reason: result.refused };
     const { sender: key, nonce, accountNonce, priority, lastBlock = Infinity } = result;
     const refusal = this.refusalAsRival(transaction, hash, result, isOffered);
@@ -287,7 +313,7 @@ export class Pool extends EventEmitter<{
       bytes: 0,
       gap: undefined,
     };
-    const rival = account.run.find((other) => other.nonce === nonce);
+    const rival = this.rivalOf(result);
     const entry: Entry = {
       id,
       hash,
@@ -301,6 +327,7 @@ export class Pool extends EventEmitter<{
       rank: NOT_READY,
       checkedAt: this.heads,
       isPooled: false,
+      offer: undefined,
     };
     if (rival) this.remove(rival);
     this.insert(entry);
@@ -311,9 +338,10 @@ export class Pool extends EventEmitter<{
       if (rival) this.insert(rival);
       return { why: "full", reason };
     }
-    if (rival) this.emit("status", rival.hash, "dropped");
-    this.emit("status", hash, statusOf(entry));
-    this.emit("added", hash, isLocal);
+    if (rival) this.emit("status", rival.hash, "dropped", rival);
+    // Of one that is ready, `settle` has told.
+    if (entry.rank === NOT_READY) this.emit("status", hash, "future", entry);
+    this.emit("added", entry, isLocal);
     return undefined;
   }
 
@@ -401,7 +429,7 @@ export class Pool extends EventEmitter<{
     account.bytes -= transaction.length;
     this.bytes -= transaction.length;
     if (entry.rank !== NOT_READY) this.readyCount--;
-    this.reports.delete(entry);
+    if (entry.priority >= REPORT_PRIORITY) this.reports.delete(entry);
     const coevals = this.mortal.get(entry.lastBlock)!;
     if (coevals.delete(entry) && coevals.size === 0) this.mortal.delete(entry.lastBlock);
     this.noteChange(account);
@@ -416,7 +444,7 @@ export class Pool extends EventEmitter<{
 
   private drop(entry: Entry): void {
     this.remove(entry);
-    this.emit("status", entry.hash, "dropped");
+    this.emit("status", entry.hash, "dropped", entry);
   }
 
   /** Drops what the account's nonce has passed, and ranks the rest. */
@@ -431,26 +459,24 @@ export class Pool extends EventEmitter<{
       entry.rank = rank;
       if (!hasChanged) continue;
       this.readyCount += rank === NOT_READY ? -1 : 1;
-      this.emit("status", entry.hash, statusOf(entry));
+      this.emit("status", entry.hash, statusOf(entry), entry);
     }
     if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };
     this.noteChange(account);
   }
 
   /** Validates later what this node has held before. */
-  private reconsider(
-    { hash, transaction }: Pick<Entry, "hash" | "transaction">,
-    queue = "own",
-  ): void {
-    this.arrivals.add(hash, transaction, queue);
+  private reconsider({ id, hash, transaction }: Arrival, queue = "own"): void {
+    this.arrivals.add(hash, transaction, queue, id);
   }
 
   /** Returns its priority, if it is pooled. */
-  private take(hash: Hash, transaction: Transaction, answer: Answer): Priority | undefined {
-    const entry = this.entry(hash);
-    if (entry) this.recheck(entry, answer);
-    else this.submit(transaction, false, answer, hash);
-    return this.entry(hash)?.priority;
+  private take(arrival: Arrival, answer: Answer): Priority | undefined {
+    const entry = this.entries.get(arrival.id);
+    if (!entry) return this.admit(arrival, answer) ? undefined : (answer as Validation).priority;
+    if (entry.hash !== arrival.hash) return undefined;
+    this.recheck(entry, answer);
+    return entry.isPooled ? entry.priority : undefined;
   }
 
   private recheck(entry: Entry, result = this.chain.validate(this.head, entry.transaction)): void {
@@ -473,7 +499,7 @@ export class Pool extends EventEmitter<{
     const lost = [...retracted];
     if (lost.length > 0) this.retractedAt = this.heads;
     for (const transaction of lost.flat()) {
-      this.reconsider({ hash: hashOf(transaction), transaction: Buffer.from(transaction) });
+      this.arrivals.add(hashOf(transaction), Buffer.from(transaction), "own");
     }
     const nonces = new Map<Account, number>();
     for (const body of enacted) {
@@ -507,7 +533,8 @@ export class Pool extends EventEmitter<{
     for (let rechecks = 0; looks > 0 && rechecks < RECHECKS_PER_HEAD; looks -= LOOKS_AT_ONCE) {
       for (const key of this.senders.next(Math.min(looks, LOOKS_AT_ONCE))) {
         const [entry] = this.accounts.get(key)!.run;
-        if (entry.rank !== NOT_READY && entry.checkedAt >= this.heads - 1) continue;
+        const patience = entry.checkedAt < this.retractedAt ? 1 : this.patientHeads;
+        if (entry.rank !== NOT_READY && entry.checkedAt >= this.heads - patience) continue;
         this.reconsider(entry);
         rechecks++;
       }
