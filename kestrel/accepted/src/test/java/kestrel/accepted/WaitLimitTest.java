@@ -197,7 +197,8 @@ class WaitLimitTest extends RecordsFixture {
   void whatIsRefusedAgainIsAskedToStayAwayForLonger() {
     floodUntilRefused();
     Transaction late = sentBy(WALLET, 0, 0);
-    assertThat(((SubmitResult.Busy) submit(late, FLOOD)).retryAfterMillis()).isBetween(3000L, 6000L);
+    assertThat(((SubmitResult.Busy) submit(late, FLOOD)).retryAfterMillis())
+        .isBetween(3000L, 6000L);
     assertThat(((SubmitResult.Busy) submit(late, FLOOD)).retryAfterMillis())
         .isBetween(12_000L, 24_000L);
   }

@@ -12,6 +12,7 @@ import kestrel.engine.api.PeerSummary;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.RankedTransaction;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.GetJustifications;
 import kestrel.protocol.wire.GetPeers;
@@ -20,7 +21,6 @@ import kestrel.protocol.wire.Origin;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Peers;
 import kestrel.protocol.wire.Request;
-import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.Status;
 import org.junit.jupiter.api.Test;
 

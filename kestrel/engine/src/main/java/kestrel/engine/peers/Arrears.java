@@ -57,8 +57,8 @@ public final class Arrears {
   }
 
   /**
-   * A restarted key's wait for a twin (S13.2) would begin anew after a rest. So it is served first, and
-   * the key's claim is finalized while the node imports.
+   * A restarted key's wait for a twin (S13.2) would begin anew after a rest. So it is served first,
+   * and the key's claim is finalized while the node imports.
    */
   private boolean listensFirst() {
     listensUntilMillis =

@@ -39,7 +39,9 @@ public record SigningLog(
   // A start makes tens of thousands of logs before anything is compiled, when streams are slow.
 
   private static List<Long> slotsAbove(long slotFloor, List<Long> slots) {
-    return slots.isEmpty() ? List.of() : List.copyOf(new TreeSet<>(slots).tailSet(slotFloor, false));
+    return slots.isEmpty()
+        ? List.of()
+        : List.copyOf(new TreeSet<>(slots).tailSet(slotFloor, false));
   }
 
   private static List<Ballot> votesAbove(Position floor, List<Ballot> votes) {
