@@ -88,7 +88,8 @@ export class Receipts {
     if (receipt) {
       verdicts.hold(promises, isReceiptOf(block, index, receipt), "wrong-receipt", line, show);
     } else if (error?.code === Code.Pruned || result?.searchedFrom > block.number) {
-      const mayLack = block.number <= joinedAt || block.number < finality.chain.length - KEPT_BLOCKS;
+      const mayLack =
+        block.number <= joinedAt || block.number < finality.chain.length - KEPT_BLOCKS;
       verdicts.hold(392, mayLack, "forgot-events", line, show);
     } else {
       const isAllowed = (isSent ? SEND_AGAIN : TRY_AGAIN).includes(error?.code);

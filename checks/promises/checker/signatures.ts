@@ -154,7 +154,9 @@ export class Signatures {
     // A retired log answers only for the time until its key was taken away.
     const move = runs
       .linesOf("moved")
-      .findLast(({ key, from, since }) => key === log.key && from === line.node && since < line.time);
+      .findLast(
+        ({ key, from, since }) => key === log.key && from === line.node && since < line.time,
+      );
     const until = Math.min(line.sent, log.retired && move ? move.removed : Infinity);
     for (const signed of this.heardFrom(log.key)) {
       const { slot, round, kind, time } = signed;

@@ -45,7 +45,9 @@ export async function ask(node: Machine, method: string, ...params: unknown[]): 
     if (method === "chain_getBlock") {
       const [block, all] = [view.seeJson(result.block.header), transactionsOf(result.block)];
       block.body ??= all.map(readTransaction);
-      block.sample ??= luck.pick(all.filter((it, at) => block.body![at].sender && it.length < SMALL));
+      block.sample ??= luck.pick(
+        all.filter((it, at) => block.body![at].sender && it.length < SMALL),
+      );
     }
   });
 }

@@ -9,7 +9,14 @@ import { KEYS } from "./keys.js";
 import { LONG_OUTAGES, OUTAGES } from "./outages.js";
 import { ROUTES, TREES } from "./routes.js";
 
-const USUAL: Record<string, Act> = { ...OUTAGES, ...LOST_DISKS, ...CHANGES, ...ROUTES, ...KEYS, chaos };
+const USUAL: Record<string, Act> = {
+  ...OUTAGES,
+  ...LOST_DISKS,
+  ...CHANGES,
+  ...ROUTES,
+  ...KEYS,
+  chaos,
+};
 const SHORT = [
   "calm",
   "upgrade",
