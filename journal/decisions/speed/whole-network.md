@@ -89,3 +89,10 @@ The rehearsal's 360 nodes all had lower ports. Next time, give `--port 4000`, an
 | The history checker | We stopped it after eight minutes, since a third of the record was missing |
 
 The three figures are therefore still unanswered. The rehearsal took 28 core-hours, and the void run 433.
+
+## A third time
+
+*2027-01-10*
+
+**The question** is the same, and still needs more nodes than one machine holds. There is room for one large run, so it will be of the release's code, and `limits.toml` will run on the same commit.
+A rehearsal on 18 hosts comes first, while there is still time to change the code. It asks whether this build passes the checker when 30% lose power and a region is cut off, and what the heal waits for.
