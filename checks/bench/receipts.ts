@@ -10,8 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import type { Node } from "../bugs/harness/node.js";
 import { Site } from "../bugs/harness/site.js";
-import { CODE, FAST, PRESET } from "../clients/genesis.js";
-import { CURRENT_VERSION, program } from "../clients/repository.js";
+import { FAST, PRESET } from "../clients/genesis.js";
 import { socketOf } from "../clients/shop.js";
 import type { Job, Outcome, Sample } from "./receipts-clients.js";
 
@@ -38,7 +37,6 @@ const site = await Site.open({
   validators: 4,
   accounts: ACCOUNTS,
   preset: { ...FAST, ...Object.fromEntries(doubled) },
-  state: () => [[CODE, program(CURRENT_VERSION)]],
 });
 const validator = site.add("kestrel", { keys: site.keys }).start("taskset", "-c", `${ofValidator}`);
 const node = site

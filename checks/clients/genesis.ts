@@ -1,6 +1,6 @@
 import { stringToHex } from "@polkadot/util";
 import { blake2AsHex } from "@polkadot/util-crypto";
-import { type Hex, program, type State } from "./repository.js";
+import { CURRENT_VERSION, type Hex, program, type State } from "./repository.js";
 import { bytes, compact, join, repeat, u32, u64, u8, vec } from "./scale.js";
 import { stateRoot } from "./smoldot.js";
 import { type Person, stored } from "./wallet.js";
@@ -44,6 +44,9 @@ export function genesisHeader(validators: Person[], params: Hex, root: Hex): Hex
   return join(repeat(0, 32), compact(0), root, blake2AsHex(new Uint8Array()), digest);
 }
 
+/** A genesis has the current program, unless its pairs include another. */
+export const programOf = (version: number): [Hex, Hex] => [CODE, program(version)];
+
 /** Its root is smoldot's, so a node that accepts the file already agrees with smoldot once. */
 export async function makeGenesis(
   validators: Person[],
@@ -51,7 +54,7 @@ export async function makeGenesis(
   settings: Clock & Partial<typeof PRESET & typeof FAST> = { genesisMillis: 0, slotMillis: 6000 },
 ): Promise<Genesis> {
   const [paramsKey, params] = stored("system.params", { ...PRESET, ...settings });
-  const state: State = new Map([[paramsKey, params], [CODE, program(1)], ...pairs]);
+  const state: State = new Map([[paramsKey, params], programOf(CURRENT_VERSION), ...pairs]);
   if (settings.pace) state.set(...stored("system.pace", settings.pace));
   const root = await stateRoot(state);
   const timings = (settings.timings ?? []).map((millis) => u32(millis));

@@ -3,6 +3,7 @@ import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { programOf } from "./genesis.js";
 import { LIBRARIES, type Library } from "./libraries.js";
 import { Network, type Node, OTHER_PRESET } from "./network.js";
 import { AMOUNT, connect, FEES, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
@@ -125,7 +126,7 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
   // A quorum is both, so Ordo must accept whatever the libraries sign.
   const network = await Network.start(
     ["kestrel", "ordo"],
-    [...funded.map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(councillor)],
+    [...funded.map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(councillor), programOf(1)],
   );
   const [node] = network.nodes;
   try {

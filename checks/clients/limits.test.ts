@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import type { Call } from "@polkadot/types/interfaces";
 import { hexToU8a, stringToHex, stringToU8a, u8aToHex } from "@polkadot/util";
-import { CODE, makeGenesis } from "./genesis.js";
+import { CODE, makeGenesis, programOf } from "./genesis.js";
 import { CLIENTS, CURRENT_VERSION, type Hex, program } from "./repository.js";
 import { join, repeat, sizeOf, u32, u64, u8 } from "./scale.js";
 import { register } from "./stake.js";
@@ -127,7 +127,7 @@ for (const client of CLIENTS) {
     });
 
     test("a program of 4 MiB is uploaded within its limits, and enacted", async () => {
-      const block = await newChain([CODE, program(CURRENT_VERSION)]);
+      const block = await newChain();
       const code = hexToU8a(paddedProgram(2 ** 22, program(CURRENT_VERSION + 1)));
       code.set(stringToU8a("TSR2"), 4);
       const uploads = range(16).map((index) =>
@@ -173,7 +173,7 @@ for (const client of CLIENTS) {
       const incident = { offenders, seats: 1000, staked: BigInt(offenders) * stake };
       const ids = range(1000).map((index) => join(repeat(7, 28), u32(index)));
       const block = await newChain(
-        [CODE, program(5)],
+        programOf(5),
         [stringToHex(":stake"), join(u32(3), u64(4))],
         ...[1, 2, 3, 5, 6].flatMap((id) => [
           stored("staking.incidents", incident, id),

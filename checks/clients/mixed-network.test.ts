@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { refusesItsFolderToOthers, verifiesAndRebuilds } from "./disks.js";
+import { programOf } from "./genesis.js";
 import { Network } from "./network.js";
 import { connect, payNewAccount, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
 import { PROBES } from "./probes.js";
@@ -21,7 +22,7 @@ test(
     // A quorum is three, so nothing is finalized unless both clients agree.
     const network = await Network.start(
       ["kestrel", "kestrel", "ordo", "ordo"],
-      [account(alice.id, 10n ** 18n), soleCouncillor(alice)],
+      [account(alice.id, 10n ** 18n), soleCouncillor(alice), programOf(1)],
     );
     t.after(() => network.stop());
     assert.equal((await network.finalizedHashes(2)).length, 1);

@@ -17,7 +17,7 @@ import { hex } from "../history/scale.js";
 import { Dice } from "../promises/common/dice.js";
 import { command } from "../promises/common/layout.js";
 import { CODE } from "./genesis.js";
-import { CURRENT_VERSION, launcher, program, ROOT } from "./repository.js";
+import { launcher, ROOT } from "./repository.js";
 import { Shop, socketOf } from "./shop.js";
 
 const { PaymentClient, addressOf } = await import(`${ROOT}light/dist/src/index.js`);
@@ -46,7 +46,6 @@ const site = await Site.open({
   validators: 4,
   accounts: PAYERS,
   preset: { slotMillis: SLOT_MILLIS, timings: [125, 80, 500] },
-  state: () => [[CODE, program(CURRENT_VERSION)]],
 });
 const majority = site.add("kestrel", { keys: site.keys.slice(1) }).start();
 const cable = await cableTo(majority);

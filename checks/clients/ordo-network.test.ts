@@ -14,7 +14,7 @@ test("polkadot.js pays through four Ordo validators", { timeout: 300_000 }, asyn
   assert.equal((await network.finalizedHashes(2)).length, 1);
 
   const api = await connect(t, network.nodes[0]);
-  const number = await payNewAccount(api, alice, bob, 1);
+  const number = await payNewAccount(api, alice, bob, 2);
   assert.equal((await network.finalizedHashes(number)).length, 1);
 
   const { dispatchError } = await sendUntilFinal(

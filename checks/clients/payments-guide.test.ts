@@ -9,9 +9,8 @@ import { promisify } from "node:util";
 import { WebSocket } from "ws";
 import { Site } from "../bugs/harness/site.js";
 import { staged } from "../bugs/harness/staging.js";
-import { CODE } from "./genesis.js";
 import { Guide } from "./guide.js";
-import { CURRENT_VERSION, program, ROOT } from "./repository.js";
+import { ROOT } from "./repository.js";
 import { PAGE, Shop, socketOf } from "./shop.js";
 import { ecdsaPerson, person, sr25519Person } from "./wallet.js";
 
@@ -21,7 +20,7 @@ const { PaymentClient, ed25519Signer, signCall, transfer } = await import(
 const SHOP = "5GrwvaEF5zXb26Fz9rcQpDWS57CtERHpNehXCPcNoHGKutQY";
 const TSR = 10n ** 12n;
 
-const site = await Site.open({ slotMillis: 500, state: () => [[CODE, program(CURRENT_VERSION)]] });
+const site = await Site.open({ slotMillis: 500 });
 const node = site.add("kestrel", { keys: site.keys }).start();
 const dead = site.add("kestrel");
 const shop = new Shop();

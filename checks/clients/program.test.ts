@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CODE, makeGenesis, PRESET } from "./genesis.js";
+import { CODE, makeGenesis, PRESET, programOf } from "./genesis.js";
 import { Random } from "./random.js";
 import { CLIENTS, type Hex, program, type State } from "./repository.js";
 import { bytes, join, slice, u32, u64, u8, vec } from "./scale.js";
@@ -79,6 +79,7 @@ for (const client of CLIENTS) {
       [
         ...[author, ...senders].map(({ id }) => account(id, RICH)),
         soleCouncillor(author),
+        programOf(1),
         ...elections({ period: 4, lock: 16, seats: 1, minStake: STAKE }, [[author, STAKE]], RICH),
       ],
     );

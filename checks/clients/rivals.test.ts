@@ -12,7 +12,7 @@ import { createWsClient, type WebSocketClass } from "polkadot-api/ws";
 import { WebSocket } from "ws";
 import { Network, type Node } from "./network.js";
 import { AMOUNT, connect, sendUntilFinal } from "./payments.js";
-import { CLIENTS, type Hex, program } from "./repository.js";
+import { CLIENTS, CURRENT_VERSION, type Hex, program } from "./repository.js";
 import { eventually } from "./shell.js";
 import { account, type Person, person } from "./wallet.js";
 
@@ -20,8 +20,8 @@ const TIP = 10n ** 9n;
 
 const exportName = (name: string) => stringToHex(name).slice(2);
 const PROGRAMS: Record<string, Hex> = {
-  "the shipped program": program(1),
-  "a program that cannot name a transaction": program(1).replace(
+  "the shipped program": program(CURRENT_VERSION),
+  "a program that cannot name a transaction": program(CURRENT_VERSION).replace(
     exportName("Tessera_identify"),
     exportName("Tessera_unlisted"),
   ) as Hex,

@@ -4,11 +4,10 @@ import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { hexToU8a, u8aToHex } from "@polkadot/util";
-import { CODE } from "./genesis.js";
 import { LIBRARIES } from "./libraries.js";
 import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
-import { CURRENT_VERSION, type Hex, program, ROOT } from "./repository.js";
+import { type Hex, program, ROOT } from "./repository.js";
 import { eventually, Shell } from "./shell.js";
 import { programWith } from "./small-program.js";
 import { account, ecdsaPerson, person, soleCouncillor } from "./wallet.js";
@@ -38,11 +37,7 @@ test("the Rust template is enacted on both clients, pays, and is replaced", { sk
   const code = buildTemplate();
   const network = await Network.start(
     ["kestrel", "ordo"],
-    [
-      ...[alice, carol].map(({ id }) => account(id, 10n ** 18n)),
-      soleCouncillor(alice),
-      [CODE, program(CURRENT_VERSION)],
-    ],
+    [...[alice, carol].map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(alice)],
   );
   t.after(() => network.stop());
   await network.finalizedHashes(2);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { CODE, type Genesis, makeGenesis } from "../clients/genesis.js";
+import { type Genesis, makeGenesis, programOf } from "../clients/genesis.js";
 import { Random } from "../clients/random.js";
 import {
   elections,
@@ -108,7 +108,7 @@ test("the model follows random batches, multisig and sponsored calls, and a cens
     const genesis = await makeGenesis(
       KEYS.slice(0, 2),
       [
-        [CODE, program(5)],
+        programOf(5),
         soleCouncillor(senders[0]),
         ...bystanders,
         ...senders.map(({ id }) => account(id, RICH)),
@@ -316,11 +316,7 @@ test("it follows uploads, their failures, and a program of version 2", async () 
   const alice = person("alice");
   const pairs = [account(alice.id, RICH), soleCouncillor(alice)];
   const params = { genesisMillis: 0, slotMillis: 6000, endFuel: 100e6 };
-  const genesis = await makeGenesis(
-    [KEYS[0]],
-    [...pairs, [CODE, program(CURRENT_VERSION)]],
-    params,
-  );
+  const genesis = await makeGenesis([KEYS[0]], pairs, params);
   await builder.init(genesis);
   const wallet = new Wallet(genesis.hash);
   const code = unhex(program(CURRENT_VERSION + 1));

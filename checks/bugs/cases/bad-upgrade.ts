@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { appendFileSync } from "node:fs";
-import { CODE } from "../../clients/genesis.js";
+import { CODE, programOf } from "../../clients/genesis.js";
 import { CLIENTS, program, ROOT } from "../../clients/repository.js";
 import { abortingAfter, programWith } from "../../clients/small-program.js";
 import { type Person, soleCouncillor, tx, Wallet } from "../../clients/wallet.js";
@@ -27,7 +27,7 @@ export const substitute: Case = {
     let councillor!: Person;
     const site = await Site.open({
       validators: 2,
-      state: (_, payers) => [soleCouncillor((councillor = payers[0]))],
+      state: (_, payers) => [programOf(1), soleCouncillor((councillor = payers[0]))],
     });
     const first = site.add("kestrel", { keys: [site.keys[0]] }).start();
     const second = site.add("ordo", { keys: [site.keys[1]], peers: [first] }).start();

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { ApiPromise, WsProvider } from "@polkadot/api";
+import { programOf } from "../../clients/genesis.js";
 import { sendUntilFinal } from "../../clients/payments.js";
 import { launcher, program } from "../../clients/repository.js";
 import { person } from "../../clients/wallet.js";
@@ -33,7 +34,7 @@ export const rehearsal: Case = {
   title: "a rehearsal passes only a program under which a wallet's payment went through",
   clients: ["kestrel"],
   async play(client) {
-    const site = await Site.open({ slotMillis: 2000 });
+    const site = await Site.open({ slotMillis: 2000, state: () => [programOf(1)] });
     const node = site.add(client, { keys: site.keys }).start();
     const rehearse = (code: Uint8Array, ...flags: string[]) => {
       const file = `${node.home}/next.wasm`;

@@ -142,7 +142,7 @@ const OF_THE_LIMITS: Stalls = {
     await staged("the schedule is taken", async () => !(await kestrel.submit(transaction)));
     await Promise.all(scene.nodes.map((node) => node.reach(last)));
     const replaces = await kestrel.ask("state_getStorageHash", CODE);
-    const code = `${ROOT}runtime/build/tessera-v1.wasm`;
+    const code = `${ROOT}runtime/build/tessera-test.wasm`;
     const entry = `[[substitutes]]\nfrom = ${last}\nreplaces = "${replaces}"\ncode = "${code}"\n`;
     await scene.restart(scene.nodes, (node) => appendFileSync(node.config, entry));
   },

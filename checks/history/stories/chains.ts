@@ -1,7 +1,7 @@
 // The blocks of the story: a main chain with a set change and an upgrade, and a long fork that carries
 // an upgrade of its own. Block n has slot 2n on the main chain, and 2n + 1 on the fork.
 
-import { makeGenesis } from "../../clients/genesis.js";
+import { makeGenesis, programOf } from "../../clients/genesis.js";
 import { Random } from "../../clients/random.js";
 import { program } from "../../clients/repository.js";
 import { elections, presence, register, stakerOf, twoVotes } from "../../clients/stake.js";
@@ -40,6 +40,7 @@ export const genesis = await makeGenesis(
   [
     ...[...validators, ...senders, newcomer.owner].map(({ id }) => account(id, RICH)),
     soleCouncillor(authority),
+    programOf(1),
     ...elections(
       { period: PERIOD, lock: 1000, seats: 4, minStake: STAKE },
       validators.slice(0, 4).map((key, index) => [key, BigInt(index + 1) * STAKE]),

@@ -3,7 +3,7 @@
 
 import type { Call } from "@polkadot/types/interfaces";
 import { blake2AsHex } from "@polkadot/util-crypto";
-import { CODE, type Genesis, makeGenesis } from "../../clients/genesis.js";
+import { type Genesis, makeGenesis, programOf } from "../../clients/genesis.js";
 import type { Random } from "../../clients/random.js";
 import { program } from "../../clients/repository.js";
 import {
@@ -93,7 +93,7 @@ export class Politics {
         ...[...council, ...users, ...stakers.map(({ owner }) => owner)].map(({ id }) =>
           account(id, RICH),
         ),
-        [CODE, program(version)],
+        programOf(version),
         account(pauper.id, STAKE / 16n),
         stored("upgrade.council", { threshold: 2, members: council.map(({ id }) => id) }),
         stored("upgrade.notice", 3),
