@@ -295,7 +295,7 @@ test("it splits events into the same pages, and clears those that are not needed
 
 test("it marks only a change of code, and follows an upgrade that fails its probation", async () => {
   const alice = person("alice");
-  const pairs = [account(alice.id, RICH), soleCouncillor(alice)];
+  const pairs = [account(alice.id, RICH), soleCouncillor(alice), programOf(1)];
   const genesis = await makeGenesis([KEYS[0]], pairs, { genesisMillis: 0, slotMillis: 6000 });
   await builder.init(genesis);
   const wallet = new Wallet(genesis.hash);
