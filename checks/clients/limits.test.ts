@@ -59,8 +59,8 @@ for (const client of CLIENTS) {
       const receipts = await block([
         run(999, 9, 9, 0, used),
         run(999, 9, 9, 0, used - 1),
-        run(0, 399, 10, 0, 1e7),
-        run(0, 378, 30, 0, 1e7),
+        run(0, 374, 31, 0, 1e7),
+        run(0, 353, 51, 0, 1e7),
         run(0, 0, 0, 2 ** 24, 1e7),
         run(0, 0, 0, 2 ** 24 + 1, 1e7),
       ]);
@@ -128,7 +128,7 @@ for (const client of CLIENTS) {
 
     test("a program of 4 MiB is uploaded within its limits, and enacted", async () => {
       const block = await newChain();
-      const code = hexToU8a(paddedProgram(2 ** 22, program(CURRENT_VERSION + 1)));
+      const code = hexToU8a(paddedProgram(2 ** 22));
       code.set(stringToU8a("TSR2"), 4);
       const uploads = range(16).map((index) =>
         tx.upgrade.upload(index, u8aToHex(code.subarray(index << 18, (index + 1) << 18))),
@@ -159,6 +159,7 @@ for (const client of CLIENTS) {
       const [stake, offenders] = [10n ** 15n, 334];
       const incident = { offenders, seats: 1000, staked: BigInt(offenders) * stake };
       const block = await newChain(
+        programOf(1),
         stored("staking.incidents", incident, 1),
         stored("staking.richest", Array(offenders).fill(stake), 1),
         stored("staking.stakers", { stake, incident: 1 }, alice.id),
@@ -173,7 +174,6 @@ for (const client of CLIENTS) {
       const incident = { offenders, seats: 1000, staked: BigInt(offenders) * stake };
       const ids = range(1000).map((index) => join(repeat(7, 28), u32(index)));
       const block = await newChain(
-        programOf(5),
         [stringToHex(":stake"), join(u32(3), u64(4))],
         ...[1, 2, 3, 5, 6].flatMap((id) => [
           stored("staking.incidents", incident, id),
@@ -196,7 +196,8 @@ for (const client of CLIENTS) {
 }
 
 /** A valid program of exactly this size, made up with a nameless custom section. */
-function paddedProgram(size: number, base = program(2)): Hex {
+function paddedProgram(size: number): Hex {
+  const base = program(CURRENT_VERSION + 1);
   const length = size - sizeOf(base) - 5;
   const leb128 = [0, 7, 14].map((shift) => ((length >> shift) & 0x7f) | 0x80).concat(length >> 21);
   return join(base, u8(0), ...leb128.map(u8), repeat(0, length));
