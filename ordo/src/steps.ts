@@ -196,8 +196,6 @@ export class Share {
 export const SHARES = {
   strangers: new Share(1 / 4),
   vetted: new Share(3 / 4, YIELDING_FRACTION, 4 * OVERRUN_MILLIS),
-  /** For one of those, while the node cannot read them all. */
-  foremost: new Share(3 / 4, YIELDING_FRACTION, 4 * OVERRUN_MILLIS),
   sync: new Share(1 / 8),
   clients: new Share(3 / 4),
   /** With short slots a block or a vote is nearly always in hand, and it must still keep up. */

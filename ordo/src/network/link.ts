@@ -60,8 +60,6 @@ export class Link {
   closedBy?: string;
   /** This node dialled it, or it is a boot node, or has proved a member's key. Any other is a stranger (N14). */
   isVetted = false;
-  /** It is read ahead of the other vetted ones. */
-  isForemost = false;
   /** Whom its work and its place count against (N4): a member's key, or else its address. */
   origin = "";
   private unread: Buffer = EMPTY;
@@ -89,7 +87,6 @@ export class Link {
 
   /** Of the thread, for reading its messages and answering them. */
   get share(): Share {
-    if (this.isForemost) return SHARES.foremost;
     return this.isVetted ? SHARES.vetted : SHARES.strangers;
   }
 

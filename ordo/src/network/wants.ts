@@ -17,7 +17,6 @@ const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
 const BLOCKS_WANTED = 2;
 const OLD_HEAD_UNITS = 2;
-const FOREMOST_UNITS = 12;
 
 const NOTHING = { entries: false, offers: false, leastPriority: null, members: EMPTY };
 
@@ -30,7 +29,6 @@ export class Wants {
   private outbidding = 0n;
   /** For over half of the last U, the process was too late to read. */
   private isShortOfCpu = false;
-  private readonly foremost: { peer?: Peer; head?: object; idleUnits: number } = { idleUnits: 0 };
   private unitBegan = { millis: performance.now(), attentiveMillis: attentiveMillis() };
 
   constructor(
@@ -51,30 +49,9 @@ export class Wants {
     const sources = new Set([...best.slice(0, KEPT_SOURCES), ...shuffled]);
     this.sources = [...sources].slice(0, OFFER_SOURCES);
     for (const peer of this.peers.connected) peer.firsts /= 2;
-    this.chooseForemost(shuffled);
     const { executor, pool } = this.node;
     const wanted = BLOCKS_WANTED * executor.mostTransactions();
     this.outbidding = executor.isShedding ? pool.priorityWithin(wanted) : 0n;
-  }
-
-  /**
-   * If all connections are read ever later, so is every answer, and neither a body nor the proof that
-   * would let the node rest ever comes. One connection it can keep up with. That one keeps its place
-   * while the head moves, since another would first have to be read up to the present.
-   */
-  private chooseForemost(shuffled: Peer[]): void {
-    const { foremost } = this;
-    const { head } = this.node.consensus.tree;
-    foremost.idleUnits = head === foremost.head ? foremost.idleUnits + 1 : 0;
-    foremost.head = head;
-    const mayStay = !foremost.peer?.closedBy && foremost.idleUnits < FOREMOST_UNITS;
-    if (foremost.peer && mayStay && this.isHeadOld) return;
-    if (foremost.peer) foremost.peer.isForemost = false;
-    // The source of votes has most to read.
-    const isFit = (peer: Peer) => peer.isVetted && peer !== this.sources[0];
-    foremost.peer = this.isSwamped ? shuffled.find(isFit) : undefined;
-    foremost.idleUnits = 0;
-    if (foremost.peer) foremost.peer.isForemost = true;
   }
 
   private noteAttention(): void {
@@ -87,12 +64,8 @@ export class Wants {
 
   /** What would show it to be behind may lie unread, under all that it has asked for. */
   private get isSwamped(): boolean {
-    return this.isShortOfCpu && this.isHeadOld;
-  }
-
-  private get isHeadOld(): boolean {
     const { slot, slots, tree } = this.node.consensus;
-    return tree.head.header.slot < slot - slots.inSlots(OLD_HEAD_UNITS);
+    return this.isShortOfCpu && tree.head.header.slot < slot - slots.inSlots(OLD_HEAD_UNITS);
   }
 
   /** Sends a Wants, unless the last one still holds. */
