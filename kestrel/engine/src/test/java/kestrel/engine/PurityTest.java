@@ -3,6 +3,7 @@ package kestrel.engine;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusView;
 import org.junit.jupiter.api.Test;
 
 class PurityTest extends PureCode {
@@ -17,7 +18,7 @@ class PurityTest extends PureCode {
         .resideInAPackage("kestrel.engine.sync")
         .should()
         .dependOnClassesThat()
-        .belongToAnyOf(Consensus.class)
+        .belongToAnyOf(Consensus.class, ConsensusView.class)
         .check(classes);
   }
 }

@@ -10,7 +10,6 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Effect;
-import kestrel.engine.api.EngineLimits;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.api.StartState;
 import kestrel.engine.consensus.Consensus;
@@ -233,7 +232,7 @@ final class ScriptedNode {
 
   private Consensus start(Checkpoint finalized, FinalityProof proof, Birth birth) {
     Consensus started =
-        new Consensus(
+        Consensus.forScripts(
             new StartState(
                 genesis,
                 finalized,
@@ -243,8 +242,7 @@ final class ScriptedNode {
                 signer.claimSecrets(),
                 birth.wallMillis,
                 birth.challenge,
-                birth.launch),
-            EngineLimits.NONE);
+                birth.launch));
     if (finalized.header().equals(genesis)) {
       finalizedBlocks.clear();
       finalizedBlocks.add(genesis.hash());

@@ -248,7 +248,10 @@ class FinalityTest {
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void aJustifiedHeaderThatDoesNotPassStopsANodeButNoConformanceTarget(boolean isNode) {
-    Story story = new Story(isNode ? EngineLimits.NODE : EngineLimits.NONE, 4);
+    Story story = new Story(4);
+    if (!isNode) {
+      story.startAsScriptedNode();
+    }
     Header ofNoLaterSlot = story.block(story.genesis, 0);
 
     story.node.await(justifying(story, List.of(ofNoLaterSlot)).orElseThrow());

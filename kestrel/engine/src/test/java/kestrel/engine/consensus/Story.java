@@ -287,6 +287,11 @@ final class Story {
         .toList();
   }
 
+  /** C5: from genesis again, with no keys. */
+  void startAsScriptedNode() {
+    node = Consensus.forScripts(StartState.atGenesis(genesis, List.of(), claimSecrets(), now));
+  }
+
   private void start(StartState state) {
     node =
         new Consensus(

@@ -21,7 +21,7 @@ import kestrel.engine.api.Drop;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.Reasons;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.execution.Authorship;
 import kestrel.execution.BlockBuilder;
 import kestrel.execution.BuildResult;
@@ -143,7 +143,7 @@ public final class BlockService {
   }
 
   /** For the consensus thread, after each event. */
-  public void follow(Consensus consensus) {
+  public void follow(ConsensusView consensus) {
     if (!suspects.isEmpty()) {
       suspects.replaceAll((hash, wasBacked) -> wasBacked || consensus.isBacked(hash));
     }

@@ -5,7 +5,7 @@ import java.util.function.ToLongFunction;
 import kestrel.chain.Blockchain;
 import kestrel.chain.ChainHead;
 import kestrel.chain.HighestFinalized;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.node.pool.PoolService;
@@ -61,7 +61,7 @@ public record HeadPublisher(ChainView view, HighestFinalized highest, List<Runna
     }
   }
 
-  private ChainHead standingOf(Consensus consensus) {
+  private ChainHead standingOf(ConsensusView consensus) {
     return new ChainHead(
         consensus.head(),
         consensus.checkpoint().header(),
@@ -71,7 +71,7 @@ public record HeadPublisher(ChainView view, HighestFinalized highest, List<Runna
         consensus.isDiverged());
   }
 
-  public void publish(Consensus consensus) {
+  public void publish(ConsensusView consensus) {
     publish(standingOf(consensus));
   }
 

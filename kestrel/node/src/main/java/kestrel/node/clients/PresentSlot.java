@@ -1,7 +1,7 @@
 package kestrel.node.clients;
 
 import java.util.function.LongSupplier;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.node.loop.Clock;
 import kestrel.protocol.block.ChainParams;
 
@@ -26,7 +26,7 @@ public final class PresentSlot implements LongSupplier {
   }
 
   /** Call on the consensus thread after each event. */
-  public void follow(Consensus consensus) {
+  public void follow(ConsensusView consensus) {
     long timerMillis = consensus.clock().timerMillis();
     if (finalizedSlot != consensus.clock().finalizedSlot()) {
       finalizedSlot = consensus.clock().finalizedSlot();

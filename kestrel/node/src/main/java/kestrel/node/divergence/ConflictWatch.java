@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Event;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
@@ -75,7 +75,7 @@ public final class ConflictWatch {
   }
 
   /** Call on the consensus thread, after the engine has handled the event. */
-  public void handled(Event event, Consensus consensus, long nowMillis) {
+  public void handled(Event event, ConsensusView consensus, long nowMillis) {
     switch (event) {
       case Event.Received received -> collect(received.peer(), received.message(), consensus);
       case Event.Disconnected end -> claims.remove(end.peer());
@@ -98,7 +98,7 @@ public final class ConflictWatch {
     }
   }
 
-  private void collect(PeerId peer, Message message, Consensus consensus) {
+  private void collect(PeerId peer, Message message, ConsensusView consensus) {
     switch (message) {
       case Status status -> claims.computeIfAbsent(peer, _ -> new Claim(status)).status = status;
       case Justifications answer ->
@@ -109,7 +109,7 @@ public final class ConflictWatch {
     }
   }
 
-  private void hold(PeerId peer, Stream<@Nullable Justification> all, Consensus consensus) {
+  private void hold(PeerId peer, Stream<@Nullable Justification> all, ConsensusView consensus) {
     Claim claim = claims.get(peer);
     boolean isOfEarlierSet =
         claim != null && claim.status.position().setId() < consensus.checkpoint().setId();
@@ -129,15 +129,15 @@ public final class ConflictWatch {
     }
   }
 
-  private static boolean isDecided(BlockId block, Consensus consensus) {
+  private static boolean isDecided(BlockId block, ConsensusView consensus) {
     return block.number() <= consensus.checkpoint().header().number() || isDead(block, consensus);
   }
 
-  private static boolean isDead(BlockId block, Consensus consensus) {
+  private static boolean isDead(BlockId block, ConsensusView consensus) {
     return consensus.statusOf(block.hash()) == BlockStatus.DEAD;
   }
 
-  private void look(Consensus consensus) {
+  private void look(ConsensusView consensus) {
     Checkpoint finalized = consensus.checkpoint();
     List<Runnable> work = new ArrayList<>();
     for (ValidJustification valid : List.copyOf(ahead)) {

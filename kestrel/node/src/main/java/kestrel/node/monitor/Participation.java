@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.validator.KeyState;
 import kestrel.protocol.block.ValidatorSet;
@@ -71,7 +71,7 @@ public final class Participation {
   }
 
   /** Call on the consensus thread, after the engine has handled the event. */
-  void follow(Event event, Consensus consensus, long timerMillis) {
+  void follow(Event event, ConsensusView consensus, long timerMillis) {
     if (event instanceof Event.Finalized) {
       finalizedMillis = timerMillis;
     }
@@ -97,7 +97,7 @@ public final class Participation {
   }
 
   /** A new set drops the old one's votes before they are all in, so nobody is blamed for those. */
-  private void enterRound(Consensus consensus, long finalized, long timerMillis) {
+  private void enterRound(ConsensusView consensus, long finalized, long timerMillis) {
     if (consensus.position().setId() == position.setId()) {
       countRound(consensus, timerMillis);
     } else {
@@ -108,7 +108,7 @@ public final class Participation {
     voters.clear();
   }
 
-  private void countRound(Consensus consensus, long timerMillis) {
+  private void countRound(ConsensusView consensus, long timerMillis) {
     ValidatorSet set = consensus.checkpoint().set();
     if (voters.cardinality() >= set.threshold()) {
       countedMillis = timerMillis;
@@ -128,7 +128,7 @@ public final class Participation {
     }
   }
 
-  private Stream<Key> missingKeys(Consensus consensus) {
+  private Stream<Key> missingKeys(ConsensusView consensus) {
     ValidatorSet set = consensus.checkpoint().set();
     return Stream.concat(consensus.keyStates().stream().map(KeyState::key), lostKeys.get().stream())
         .filter(key -> set.contains(key) && !voters.get(set.indexOf(key)));

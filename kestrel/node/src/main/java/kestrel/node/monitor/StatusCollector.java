@@ -18,8 +18,8 @@ import kestrel.crypto.Key;
 import kestrel.engine.Engine;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.PeerSummary;
-import kestrel.engine.consensus.Consensus;
 import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.engine.forkchoice.Expiry;
 import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.Tenure;
@@ -79,7 +79,7 @@ public record StatusCollector(
   }
 
   /** Call on the consensus thread, after the engine has handled the event. */
-  public void count(Event event, Consensus consensus) {
+  public void count(Event event, ConsensusView consensus) {
     participation.follow(event, consensus, clock.timerMillis());
     switch (event) {
       case Event.Executed(var block, boolean valid, _) ->

@@ -2,8 +2,8 @@ package kestrel.node.monitor;
 
 import kestrel.engine.api.BlockStatus;
 import kestrel.engine.api.Event;
-import kestrel.engine.consensus.Consensus;
 import kestrel.engine.consensus.ConsensusStatus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.VoteKind;
@@ -37,7 +37,7 @@ final class UnreadableBlock {
     return holds && hasMetGarbage;
   }
 
-  void follow(Event event, Consensus consensus) {
+  void follow(Event event, ConsensusView consensus) {
     switch (event) {
       case Event.Finalized _ -> hasComeNearer = true;
       // A block that was made since the wait began may be the node's own.
@@ -50,7 +50,7 @@ final class UnreadableBlock {
     }
   }
 
-  void look(Consensus consensus, ConsensusStatus status, long nowMillis) {
+  void look(ConsensusView consensus, ConsensusStatus status, long nowMillis) {
     long lacked = status.diverged() || status.expired() ? 0 : lackedNumber(consensus, status);
     if (hasComeNearer || lacked <= status.finalized().header().number()) {
       hasComeNearer = false;
@@ -70,7 +70,7 @@ final class UnreadableBlock {
   }
 
   /** Of a block that is decided, and of whose chain a header or a body is missing; or else 0. */
-  private static long lackedNumber(Consensus consensus, ConsensusStatus status) {
+  private static long lackedNumber(ConsensusView consensus, ConsensusStatus status) {
     Header marked = consensus.bestMarked();
     Header block = marked;
     while (block != null && block.number() > status.finalized().header().number()) {

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
-import kestrel.engine.consensus.Consensus;
+import kestrel.engine.consensus.ConsensusView;
 import kestrel.engine.validator.KeyState;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -44,7 +44,7 @@ public final class StakeWatch {
   }
 
   /** Call after each event. It looks when F has moved, and otherwise once in each T. */
-  public void handled(Consensus consensus, long timerMillis) {
+  public void handled(ConsensusView consensus, long timerMillis) {
     Header finalized = consensus.checkpoint().header();
     if (finalized.number() == finalizedNumber && timerMillis < nextLookMillis) {
       return;
@@ -80,7 +80,7 @@ public final class StakeWatch {
                         <= finalized.number()));
   }
 
-  private @Nullable Transaction reportOf(Equivocation evidence, Consensus consensus) {
+  private @Nullable Transaction reportOf(Equivocation evidence, ConsensusView consensus) {
     return switch (evidence) {
       case Equivocation.DoubleBlock(Key offender, Header first, Header second) ->
           Reports.seals(offender, first, second);
@@ -92,7 +92,7 @@ public final class StakeWatch {
     };
   }
 
-  private @Nullable Header targetOf(Vote vote, Consensus consensus) {
+  private @Nullable Header targetOf(Vote vote, ConsensusView consensus) {
     Hash hash = vote.ballot().target().hash();
     Header held = consensus.findHeader(hash);
     return held != null ? held : storedHeaders.apply(hash);
