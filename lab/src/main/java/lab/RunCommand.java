@@ -182,7 +182,7 @@ final class RunCommand implements Callable<Integer> {
       System.out.printf(
           "Starting %s with seed %d: %d nodes in %s%n",
           scenario.name(), seed, plan.members().size(), data);
-      try (Venue venue = Venue.OneMachine.claim(plan.members().size(), port, relayed);
+      try (Venue venue = Venue.OneMachine.reserve(plan.members().size(), port, relayed);
           Host all = new Host(new Site(plan, venue, 0, data, record, info.genesisMillis()))) {
         all.startNodes(actions);
         if (all.startedInTime()) {

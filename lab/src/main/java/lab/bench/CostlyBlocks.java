@@ -48,7 +48,7 @@ final class CostlyBlocks {
     CLEAR_BATCHES,
     LARGE_PUTS,
     LOOPS,
-    /** Each runs out of fuel, which no trial may conclude for the real run. */
+    /** Each runs out of fuel, which no speculation may conclude for the real run. */
     ENDLESS_LOOPS,
     MEMORY,
     /** Transfers with signatures that only ZIP-215 accepts, so each is checked twice. */

@@ -109,22 +109,22 @@ final class Chain {
     ObjectNode request = turn.build(candidates);
     Subject subject = new Subject.Candidates(turn, candidates);
     JsonNode result = targets.ask(builder, request, subject);
-    ClientAnswer claim = new ClientAnswer(builder.name(), result);
+    ClientAnswer said = new ClientAnswer(builder.name(), result);
     TargetProcess follower = targets.other(builder);
     if (!Answers.isValid(result)) {
-      targets.expect(follower, request, subject, claim);
+      targets.expect(follower, request, subject, said);
       targets.settle();
       coverage.count("executed: no block, by " + result.path("rule").asString());
       return Optional.empty();
     }
     Block block = Block.decode(Json.bytes(result.path("block")));
     if (roles.oneIn(BLOCKS_PER_DOUBLE_BUILD)) {
-      targets.expect(follower, request, subject, claim);
+      targets.expect(follower, request, subject, said);
       coverage.count("executed: built by both");
     } else {
       ((ObjectNode) result).remove("block");
       ObjectNode importing = Requests.importing(block.encode());
-      targets.expect(follower, importing, new Subject.Imported(turn, block), claim);
+      targets.expect(follower, importing, new Subject.Imported(turn, block), said);
       coverage.count("executed: built by " + builder.name() + ", imported by " + follower.name());
     }
     Built built = new Built(turn, block, result);

@@ -57,7 +57,7 @@ final class Diagnosis {
     request = subject.request().apply(kept);
   }
 
-  /** A forged block has a new hash and no builder's choices, so each trial is executed afresh. */
+  /** A forged block has a new hash and no builder's choices, so each attempt is executed afresh. */
   private void examine(
       Turn turn, List<Transaction> transactions, @Nullable ValidatorSet announcement) {
     findings.accept(

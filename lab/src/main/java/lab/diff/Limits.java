@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Episodes that stand exactly on a limit, and one unit past it. Where the limit lies is learnt from
- * a trial block, on a fork that is then left.
+ * a probe block, on a fork that is then left.
  */
 record Limits(Stage stage) {
   private static final int CALLS_TRIED = 4;
@@ -32,8 +32,8 @@ record Limits(Stage stage) {
               dice.nextInt(100),
               (long) dice.nextInt(2) * dice.nextInt(1 << 20),
               AMPLE_FUEL);
-      Built trial = stage.extend(empty(branch.fork()).add("trial", sender, call));
-      long need = trial.lastReceipt().path("dispatch_fuel").asLong();
+      Built probe = stage.extend(empty(branch.fork()).add("trial", sender, call));
+      long need = probe.lastReceipt().path("dispatch_fuel").asLong();
       stage.extend(
           empty(branch.fork()).add("fuel one below the need", sender, call.withLimit(need - 1)));
       stage.extend(empty(branch).add("fuel exactly the need", sender, call.withLimit(need)));
@@ -54,13 +54,13 @@ record Limits(Stage stage) {
   private void fillFuel(Branch branch) {
     Sender sender = stage.dice.oneOf(stage.cast.hoarders);
     Call.Compute burn = new Call.Compute(0, BEYOND_THE_STACK, 0, 0, MAX_CALL_FUEL);
-    Built trial =
+    Built probe =
         stage.extend(
             empty(branch.fork())
                 .add("trial", sender, burn)
                 .add("trial", sender, burn.withLimit(0)));
     long left = params().blockFuel();
-    for (JsonNode receipt : trial.result().path("receipts")) {
+    for (JsonNode receipt : probe.result().path("receipts")) {
       left -= receipt.path("admit_fuel").asLong() + receipt.path("dispatch_fuel").asLong();
     }
     Offer over =

@@ -20,7 +20,7 @@ final class Mismatch extends RuntimeException {
     this.second = second;
   }
 
-  /** Throws unless the claims are alike. */
+  /** Throws unless the answers are alike. */
   static void check(JsonNode request, Subject subject, ClientAnswer first, ClientAnswer second) {
     if (Answers.firstDifference(first.answer(), second.answer()).isPresent()) {
       throw new Mismatch(request, subject, first, second);

@@ -39,7 +39,7 @@ import kestrel.transport.Transport;
 import lab.record.Recorder;
 
 /**
- * A peer that only listens, and records each header and vote that it is sent. It claims to be at
+ * A peer that only listens, and records each header and vote that it is sent. It says that it is at
  * genesis, so that nodes ask it for nothing, and in round 1 of each peer's own set, so that they
  * send it all the votes they hold (N7).
  */

@@ -37,10 +37,10 @@ public sealed interface Venue extends AutoCloseable {
    *
    * @param relayed whether peers reach each other through the {@link Relay}
    */
-  record OneMachine(ServerSocket claim, int block, int port, boolean relayed) implements Venue {
+  record OneMachine(ServerSocket reservation, int block, int port, boolean relayed) implements Venue {
     private static final int MAX_NODES = 254;
 
-    public static OneMachine claim(int nodes, int port, boolean relayed) throws IOException {
+    public static OneMachine reserve(int nodes, int port, boolean relayed) throws IOException {
       if (nodes > MAX_NODES) {
         throw new OperatorError("one machine takes at most " + MAX_NODES + " nodes; see --hosts");
       }
@@ -92,7 +92,7 @@ public sealed interface Venue extends AutoCloseable {
 
     @Override
     public void close() throws IOException {
-      claim.close();
+      reservation.close();
     }
 
     private Address at(Member node, int offset) {

@@ -45,7 +45,7 @@ final class SampleNetwork implements AutoCloseable {
   SampleNetwork(Path folder, List<String> overrides) throws IOException, InterruptedException {
     Scenario scenario = Scenario.of(ScenarioFile.read(SAMPLES.resolve("network.toml"), overrides));
     Plan plan = new Plan(scenario, SEED, 1);
-    venue = Venue.OneMachine.claim(plan.members().size(), PORT, false);
+    venue = Venue.OneMachine.reserve(plan.members().size(), PORT, false);
     Path record = Files.createDirectories(folder.resolve("out"));
     Site site = new Site(plan, venue, 0, folder, record, GENESIS_MILLIS);
     if (Files.exists(site.genesisFile())) {

@@ -44,7 +44,7 @@ final class ElectedSets implements Rules {
 
   private record Recipe(Hash parent, long slot, int rank, List<Transaction> candidates) {}
 
-  private record Trial(Hash head, Transaction transaction) {}
+  private record Attempt(Hash head, Transaction transaction) {}
 
   final int seats;
   final StakeRules stakeRules;
@@ -53,7 +53,7 @@ final class ElectedSets implements Rules {
   private final Header genesis;
   private final Map<Hash, After> byRoot = new HashMap<>();
   private final Map<Recipe, BuildResult.Draft> drafts = new HashMap<>();
-  private final Map<Trial, Boolean> trials = new HashMap<>();
+  private final Map<Attempt, Boolean> attempts = new HashMap<>();
 
   /** The first validators are seated, and the rest have only money. */
   ElectedSets(Scenario scenario, Dice dice) {
@@ -97,8 +97,8 @@ final class ElectedSets implements Rules {
   @Override
   public boolean admits(Header head, Transaction transaction) {
     return !isReal(transaction)
-        || trials.computeIfAbsent(
-            new Trial(head.hash(), transaction),
+        || attempts.computeIfAbsent(
+            new Attempt(head.hash(), transaction),
             _ ->
                 EXECUTOR.validate(contextOn(head), List.of(transaction)).getFirst()
                     instanceof Validity.Valid);

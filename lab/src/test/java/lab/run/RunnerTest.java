@@ -61,7 +61,7 @@ class RunnerTest {
     Member sender = PLAN.members().getFirst();
     Member receiver = PLAN.members().getLast();
     AtomicBoolean isAlive = new AtomicBoolean(true);
-    try (Venue venue = Venue.OneMachine.claim(2, 31_000, true);
+    try (Venue venue = Venue.OneMachine.reserve(2, 31_000, true);
         Recorder record = new Recorder(folder.resolve("record"));
         Relay relay = new Relay(site(venue), record, _ -> isAlive::get);
         ServerSocket door = listen(venue.peer(receiver));

@@ -2,7 +2,7 @@ package kestrel.accepted;
 
 import java.util.List;
 import java.util.function.Consumer;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.execution.TransactionEra;
 import kestrel.execution.TransactionName;
 import kestrel.execution.Validity;
@@ -95,7 +95,7 @@ final class Acceptance {
       // Anyone can send again what is pooled, but gossip often brings a copy before KeepFor does.
       long depth = request.isCopy() ? pooled.depth() : AcceptedRoom.NO_RESERVE;
       SavedTransaction saved =
-          savedAs(request, Claim.of(pooled), pooled.lastBlock, pooled.priority);
+          savedAs(request, SenderNonce.of(pooled), pooled.lastBlock, pooled.priority);
       return take(request, saved, pooled.tip, depth, !pooled.isReady(), null);
     }
     return null;
@@ -113,23 +113,23 @@ final class Acceptance {
       if (!request.takesNew) {
         return new SubmitResult.Full("this node has no peer to keep a second copy");
       }
-      Claim claim = new Claim(valid.sender(), valid.nonce());
-      SavedTransaction saved = savedAs(request, claim, valid.lastBlock(), valid.priority());
+      SenderNonce senderNonce = new SenderNonce(valid.sender(), valid.nonce());
+      SavedTransaction saved = savedAs(request, senderNonce, valid.lastBlock(), valid.priority());
       boolean isBehindGap =
           valid.nonce() > pool.queues().nextNonce(valid.sender(), valid.accountNonce());
       return take(
           request, saved, answer.tip(), valid.nonce() - valid.accountNonce(), isBehindGap, answer);
     }
     String reason = ((Validity.Refused) answer.validity()).reason();
-    Claim claim = claimOf(request.transaction, answer.name());
-    SavedTransaction saved = savedAs(request, claim, Validity.Valid.NO_EXPIRY, 0);
+    SenderNonce senderNonce = senderNonceOf(request.transaction, answer.name());
+    SavedTransaction saved = savedAs(request, senderNonce, Validity.Valid.NO_EXPIRY, 0);
     if (pool.known().get(request.transaction.hash()).holder() != null) {
       return take(request, saved, answer.tip(), AcceptedRoom.NO_RESERVE, false, null);
     }
     if (!request.isCopy() || answer.name() == null || !Refusals.isLackOfFunds(reason)) {
       return new SubmitResult.Refused(reason);
     }
-    SubmitResult outbid = records.leaderRefuses(claim, request.transaction, answer.tip());
+    SubmitResult outbid = records.leaderRefuses(senderNonce, request.transaction, answer.tip());
     return outbid != null && !request.isKeptIfOutbid()
         ? outbid
         : takeUnfundedCopy(request, saved, answer.tip());
@@ -161,11 +161,11 @@ final class Acceptance {
     Transaction transaction = saved.transaction();
     KeptTransaction kept = records.get(transaction.hash());
     if (kept == null) {
-      Claim claim = saved.claim() != null ? saved.claim() : claimOf(transaction, name);
+      SenderNonce senderNonce = saved.senderNonce() != null ? saved.senderNonce() : senderNonceOf(transaction, name);
       kept =
           keep(
               new SavedTransaction(
-                  transaction, claim, saved.lastBlock(), saved.priority(), saved.owners()),
+                  transaction, senderNonce, saved.lastBlock(), saved.priority(), saved.owners()),
               name == null ? 0 : name.tip(),
               roomOf(saved).forRestored(transaction));
       kept.isHearsay = saved.owners().isEmpty() && !kept.known.isPooledOrInBlock();
@@ -182,7 +182,7 @@ final class Acceptance {
 
   /** What was only named has no priority (R5.2). A sound one may lack it too, hence the bound. */
   private AcceptedRoom roomOf(SavedTransaction restored) {
-    boolean wasOnlyNamed = restored.claim() != null && restored.priority() == 0;
+    boolean wasOnlyNamed = restored.senderNonce() != null && restored.priority() == 0;
     return wasOnlyNamed && !unfundedRoom.keepsTooMuch() ? unfundedRoom : room;
   }
 
@@ -197,8 +197,8 @@ final class Acceptance {
       boolean isBehindGap,
       @Nullable ProgramAnswer toPool) {
     Transaction transaction = request.transaction;
-    if (saved.claim() instanceof Claim claim
-        && records.of(claim) instanceof NonceRecord record
+    if (saved.senderNonce() instanceof SenderNonce senderNonce
+        && records.of(senderNonce) instanceof NonceRecord record
         && record.leader() != null) {
       // One fee buys many replacements.
       depth = AcceptedRoom.NO_RESERVE;
@@ -263,11 +263,11 @@ final class Acceptance {
   }
 
   private static SavedTransaction savedAs(
-      Request request, Claim claim, long lastBlock, long priority) {
-    return new SavedTransaction(request.transaction, claim, lastBlock, priority, List.of());
+      Request request, SenderNonce senderNonce, long lastBlock, long priority) {
+    return new SavedTransaction(request.transaction, senderNonce, lastBlock, priority, List.of());
   }
 
-  private static Claim claimOf(Transaction transaction, @Nullable TransactionName name) {
-    return name == null ? Claim.ofNameless(transaction) : new Claim(name.sender(), name.nonce());
+  private static SenderNonce senderNonceOf(Transaction transaction, @Nullable TransactionName name) {
+    return name == null ? SenderNonce.ofNameless(transaction) : new SenderNonce(name.sender(), name.nonce());
   }
 }

@@ -3,7 +3,7 @@ package kestrel.accepted;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.Validity;
@@ -218,7 +218,7 @@ public final class AcceptedTransactions {
 
   private Stop walk(Key account, long from) {
     for (long nonce = from; ; nonce++) {
-      NonceRecord record = records.of(new Claim(account, nonce));
+      NonceRecord record = records.of(new SenderNonce(account, nonce));
       KeptTransaction leader = record == null ? null : record.leader();
       if (leader == null && !pool.queues().has(account, nonce)) {
         return new Stop(new NextNonce(nonce, record == null), null);

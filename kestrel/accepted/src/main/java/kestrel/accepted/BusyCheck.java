@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.execution.TransactionName;
 import kestrel.protocol.block.Transaction;
 import kestrel.txpool.KnownTransaction;
@@ -119,6 +119,6 @@ final class BusyCheck {
   private boolean goesAhead(TransactionName name) {
     return waitLimit.outbids(name.tip())
         || pool.queues().hasFrom(name.sender(), name.nonce())
-        || records.of(new Claim(name.sender(), name.nonce())) != null;
+        || records.of(new SenderNonce(name.sender(), name.nonce())) != null;
   }
 }

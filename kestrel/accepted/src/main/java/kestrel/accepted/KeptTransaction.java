@@ -51,7 +51,7 @@ final class KeptTransaction implements KnownTransaction.Kept {
   /** Whether a peer may have made it up. It then has no owner, and is not saved (R5.7). */
   boolean isHearsay;
 
-  /** Whether it has changed since the journal last asked. */
+  /** Whether it has changed since the saver last asked. */
   boolean isUnsaved;
 
   // Its places in the lists of Records.
@@ -143,8 +143,8 @@ final class KeptTransaction implements KnownTransaction.Kept {
   }
 
   SavedTransaction saved() {
-    boolean isNamed = !record.claim.equals(SavedTransaction.Claim.ofNameless(transaction));
+    boolean isNamed = !record.senderNonce.equals(SavedTransaction.SenderNonce.ofNameless(transaction));
     return new SavedTransaction(
-        transaction, isNamed ? record.claim : null, lastBlock, priority, owners);
+        transaction, isNamed ? record.senderNonce : null, lastBlock, priority, owners);
   }
 }

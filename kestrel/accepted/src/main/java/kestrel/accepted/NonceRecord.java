@@ -3,7 +3,7 @@ package kestrel.accepted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.txpool.Tips;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class NonceRecord {
   static final long NEVER = -1;
 
-  final Claim claim;
+  final SenderNonce senderNonce;
 
   /** Oldest first. */
   final List<KeptTransaction> rivals = new ArrayList<>(1);
@@ -22,8 +22,8 @@ final class NonceRecord {
   /** The F at which it was last judged. Only {@link Resubmitter} uses it. */
   long judgedAt = NEVER;
 
-  NonceRecord(Claim claim) {
-    this.claim = claim;
+  NonceRecord(SenderNonce senderNonce) {
+    this.senderNonce = senderNonce;
   }
 
   List<KeptTransaction> setAside() {

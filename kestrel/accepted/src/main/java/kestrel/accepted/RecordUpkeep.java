@@ -1,6 +1,6 @@
 package kestrel.accepted;
 
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.protocol.block.Header;
 import kestrel.txpool.KnownTransaction;
 import kestrel.txpool.PoolFollower;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 record RecordUpkeep(Records records, WaitLimit waitLimit) implements PoolFollower {
   @Override
   public SubmitResult.@Nullable Outbid refusal(PooledTransaction newcomer) {
-    return records.leaderRefuses(Claim.of(newcomer), newcomer.transaction, newcomer.tip);
+    return records.leaderRefuses(SenderNonce.of(newcomer), newcomer.transaction, newcomer.tip);
   }
 
   @Override

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.execution.TransactionEra;
@@ -49,7 +49,7 @@ final class Records {
   private final KnownTransactions known;
   private final WaitLimit waitLimit;
   private final AcceptedTransactions.Listener listener;
-  private final Map<Claim, NonceRecord> byClaim = new HashMap<>();
+  private final Map<SenderNonce, NonceRecord> bySenderNonce = new HashMap<>();
   private final Lineup<KeptTransaction> byAge = new Lineup<>();
 
   /** Those that an unfinalized block holds, by that block. */
@@ -92,8 +92,8 @@ final class Records {
     return (KeptTransaction) known.get(transaction).kept();
   }
 
-  @Nullable NonceRecord of(Claim claim) {
-    return byClaim.get(claim);
+  @Nullable NonceRecord of(SenderNonce senderNonce) {
+    return bySenderNonce.get(senderNonce);
   }
 
   /** Oldest first. */
@@ -106,7 +106,7 @@ final class Records {
   }
 
   KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
-    NonceRecord record = byClaim.computeIfAbsent(requireNonNull(saved.claim()), this::open);
+    NonceRecord record = bySenderNonce.computeIfAbsent(requireNonNull(saved.senderNonce()), this::open);
     KeptTransaction kept =
         new KeptTransaction(saved, tip, record, place, pool.head().number(), known, notices);
     record.rivals.add(kept);
@@ -119,8 +119,8 @@ final class Records {
   }
 
   /** A leader holds its nonce even while it is out of the pool (X11). Null if it gives way. */
-  SubmitResult.@Nullable Outbid leaderRefuses(Claim claim, Transaction transaction, long tip) {
-    return of(claim) instanceof NonceRecord record
+  SubmitResult.@Nullable Outbid leaderRefuses(SenderNonce senderNonce, Transaction transaction, long tip) {
+    return of(senderNonce) instanceof NonceRecord record
             && record.leader() instanceof KeptTransaction leader
             && !leader.transaction.equals(transaction)
         ? Tips.refusal(tip, leader.tip)
@@ -144,9 +144,9 @@ final class Records {
     kept.arrival = waitLimit.kept(address, priority);
   }
 
-  private NonceRecord open(Claim claim) {
-    marks.opened(claim);
-    return new NonceRecord(claim);
+  private NonceRecord open(SenderNonce senderNonce) {
+    marks.opened(senderNonce);
+    return new NonceRecord(senderNonce);
   }
 
   KeptOf keptOf(GetKeptOf request) {
@@ -154,7 +154,7 @@ final class Records {
     long runBytes = 0;
     while (run.size() < KeptOf.LONGEST_RUN
         && runBytes < KeptPage.PAGE_BYTES
-        && of(new Claim(request.account(), request.nonce() + run.size()))
+        && of(new SenderNonce(request.account(), request.nonce() + run.size()))
             instanceof NonceRecord record
         && record.leader() instanceof KeptTransaction leader) {
       run.add(leader.transaction);
@@ -304,7 +304,7 @@ final class Records {
   }
 
   boolean isOpen(NonceRecord record) {
-    return byClaim.get(record.claim) == record;
+    return bySenderNonce.get(record.senderNonce) == record;
   }
 
   void closeUsed(NonceRecord record, Hash winner, Header block) {
@@ -326,10 +326,10 @@ final class Records {
   }
 
   void close(NonceRecord record, Function<KeptTransaction, TransactionStatus> fate) {
-    if (!byClaim.remove(record.claim, record)) {
+    if (!bySenderNonce.remove(record.senderNonce, record)) {
       return;
     }
-    marks.closed(record.claim);
+    marks.closed(record.senderNonce);
     doubted.remove(record);
     stopWaiting(record);
     for (KeptTransaction kept : record.rivals) {
@@ -367,8 +367,8 @@ final class Records {
       stopWaiting(record);
     } else {
       waiting
-          .computeIfAbsent(record.claim.sender(), _ -> new TreeMap<>(Long::compareUnsigned))
-          .put(record.claim.nonce(), record);
+          .computeIfAbsent(record.senderNonce.sender(), _ -> new TreeMap<>(Long::compareUnsigned))
+          .put(record.senderNonce.nonce(), record);
     }
   }
 
@@ -388,8 +388,8 @@ final class Records {
 
   private void stopWaiting(NonceRecord record) {
     waiting.computeIfPresent(
-        record.claim.sender(),
-        (_, run) -> run.remove(record.claim.nonce(), record) && run.isEmpty() ? null : run);
+        record.senderNonce.sender(),
+        (_, run) -> run.remove(record.senderNonce.nonce(), record) && run.isEmpty() ? null : run);
   }
 
   private void schedule(KeptTransaction kept) {

@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.chain.NonceIndex;
 import kestrel.crypto.Key;
 import kestrel.protocol.Setback;
@@ -32,7 +32,7 @@ public final class Resubmitter {
   private final AcceptedTransactions accepted;
   private final TransactionPool pool;
   private final Records records;
-  private final BiFunction<Claim, Header, NonceIndex.Use> uses;
+  private final BiFunction<SenderNonce, Header, NonceIndex.Use> uses;
   private final int fruitlessPerHead;
 
   /** How many more offers may be refused at this head, or only push another out. */
@@ -45,7 +45,7 @@ public final class Resubmitter {
    */
   public Resubmitter(
       AcceptedTransactions accepted,
-      BiFunction<Claim, Header, NonceIndex.Use> uses,
+      BiFunction<SenderNonce, Header, NonceIndex.Use> uses,
       int fruitlessPerHead) {
     this.fruitlessPerHead = fruitlessPerHead;
     this.accepted = accepted;
@@ -91,7 +91,7 @@ public final class Resubmitter {
         return;
       }
       fruitlessLeft -= wasFull ? 1 : 0;
-      nonce = leader.record.claim.nonce() + 1;
+      nonce = leader.record.senderNonce.nonce() + 1;
     }
   }
 
@@ -136,15 +136,15 @@ public final class Resubmitter {
     if (!pool.locked(() -> needsJudging(record))) {
       return;
     }
-    OptionalLong next = pool.validator().nonce(finalized, record.claim.sender());
-    if (next.isPresent() && next.getAsLong() > record.claim.nonce()) {
+    OptionalLong next = pool.validator().nonce(finalized, record.senderNonce.sender());
+    if (next.isPresent() && next.getAsLong() > record.senderNonce.nonce()) {
       closeUsed(record, finalized);
       return;
     }
     // "Invalid" also says that the nonce is unused (R2.1).
     TransactionStatus never =
         next.isPresent() ? new TransactionStatus.Invalid() : new TransactionStatus.Dropped();
-    if (next.equals(OptionalLong.of(record.claim.nonce()))) {
+    if (next.equals(OptionalLong.of(record.senderNonce.nonce()))) {
       askAgain(record);
     }
     while (pool.locked(() -> leaderAfterDeaths(record, finalized, never))
@@ -229,12 +229,12 @@ public final class Resubmitter {
         || (kept.isSetAside && kept.birth != null && pool.births().hasLost(kept.birth, finalized));
   }
 
-  /** Most of a journal is final by the next start, and nobody waits to hear by what. */
+  /** Most of an accepted file is final by the next start, and nobody waits to hear by what. */
   private void closeUsed(NonceRecord record, Header finalized) {
     if (pool.locked(() -> closeIfUnwatched(record))) {
       return;
     }
-    NonceIndex.Use use = uses.apply(record.claim, finalized);
+    NonceIndex.Use use = uses.apply(record.senderNonce, finalized);
     pool.runLocked(() -> {
       switch (use) {
         case NonceIndex.By by -> records.closeUsed(record, by.transaction(), by.block());

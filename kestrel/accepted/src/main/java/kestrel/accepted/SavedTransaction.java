@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a restart, or another client, needs of a kept transaction. The numbers are unsigned.
  *
- * @param claim null if nothing has named it yet
+ * @param senderNonce null if nothing has named it yet
  * @param owners the nodes for which it is kept (N15.2)
  */
 public record SavedTransaction(
     Transaction transaction,
-    @Nullable Claim claim,
+    @Nullable SenderNonce senderNonce,
     long lastBlock,
     long priority,
     List<CopyName> owners) {
@@ -28,19 +28,19 @@ public record SavedTransaction(
   private static final long NEVER = 0xffff_ffffL;
 
   /** What a transaction would use up. */
-  public record Claim(Key sender, long nonce) {
-    static Claim of(PooledTransaction entry) {
-      return new Claim(entry.sender, entry.nonce);
+  public record SenderNonce(Key sender, long nonce) {
+    static SenderNonce of(PooledTransaction entry) {
+      return new SenderNonce(entry.sender, entry.nonce);
     }
 
     /** One that has no name (X7) is its own sender, and so has a record to itself. */
-    static Claim ofNameless(Transaction transaction) {
-      return new Claim(Key.fromBytes(transaction.hash().toBytes()), 0);
+    static SenderNonce ofNameless(Transaction transaction) {
+      return new SenderNonce(Key.fromBytes(transaction.hash().toBytes()), 0);
     }
   }
 
   /** For one of which only the bytes are known. */
-  public static SavedTransaction unclaimed(Transaction transaction) {
+  public static SavedTransaction unnamed(Transaction transaction) {
     return new SavedTransaction(transaction, null, Validity.Valid.NO_EXPIRY, 0, OWN);
   }
 
@@ -54,7 +54,7 @@ public record SavedTransaction(
     String[] fields = line.split(" ", -1);
     Transaction transaction = Transaction.decode(Hex.decode(fields[0]));
     if (fields.length == 1) {
-      return unclaimed(transaction);
+      return unnamed(transaction);
     }
     if (fields.length != 5) {
       throw new IllegalArgumentException("a line has one field or five");
@@ -62,7 +62,7 @@ public record SavedTransaction(
     long lastBlock = Long.parseUnsignedLong(fields[3]);
     return new SavedTransaction(
         transaction,
-        new Claim(
+        new SenderNonce(
             ScaleReader.decode(Hex.decode(fields[1]), ScaleReader::key),
             Long.parseUnsignedLong(fields[2])),
         Long.compareUnsigned(lastBlock, NEVER) < 0 ? lastBlock : Validity.Valid.NO_EXPIRY,
@@ -72,13 +72,13 @@ public record SavedTransaction(
 
   public String toLine() {
     String hex = Hex.encode(transaction.encode());
-    return claim == null
+    return senderNonce == null
         ? hex
         : String.join(
             " ",
             hex,
-            claim.sender.toString(),
-            Long.toUnsignedString(claim.nonce),
+            senderNonce.sender.toString(),
+            Long.toUnsignedString(senderNonce.nonce),
             Long.toUnsignedString(lastBlock),
             Long.toUnsignedString(priority));
   }

@@ -9,6 +9,6 @@
  *
  * <p>{@link kestrel.accepted.AcceptedTransactions} is the way in. {@code Acceptance} decides what
  * enters a record, within the {@code AcceptedRoom} and the {@code WaitLimit}. Whatever comes back,
- * from the node's journal, an export or a keeper, does so through its {@code restore}.
+ * from the node's accepted file, an export or a keeper, does so through its {@code restore}.
  */
 package kestrel.accepted;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
@@ -204,8 +204,8 @@ class KeptTest extends RecordsFixture {
   void aCopyWhoseTipIsHigherByTooLittleDoesNotTakeTheLeadAtARestart() {
     Transaction own = sentBy(1, 0, 100);
     SavedTransaction copy =
-        new SavedTransaction(sentBy(1, 0, 101), claimOf(0), 99, 0, List.of(new CopyName(7, 1)));
-    accepted.restore(List.of(copy, SavedTransaction.unclaimed(own)));
+        new SavedTransaction(sentBy(1, 0, 101), senderNonceOf(0), 99, 0, List.of(new CopyName(7, 1)));
+    accepted.restore(List.of(copy, SavedTransaction.unnamed(own)));
     extend();
     assertThat(candidates()).containsExactly(own);
   }
@@ -238,14 +238,14 @@ class KeptTest extends RecordsFixture {
     restore(first);
     extend();
     assertThat(accepted.takeUnsaved())
-        .extracting(SavedTransaction::claim)
-        .containsExactly(claimOf(0));
+        .extracting(SavedTransaction::senderNonce)
+        .containsExactly(senderNonceOf(0));
   }
 
   @Test
   void whatIsImportedHoldsItsNonceThoughItsSenderCannotPay() {
     chain.broke.add(1);
-    String line = new SavedTransaction(first, claimOf(0), 99, 0, SavedTransaction.OWN).toLine();
+    String line = new SavedTransaction(first, senderNonceOf(0), 99, 0, SavedTransaction.OWN).toLine();
     accepted.restore(List.of(SavedTransaction.parse(line)));
     assertThat(nextNonce()).isOne();
   }
@@ -277,7 +277,7 @@ class KeptTest extends RecordsFixture {
   void theNextNonceCountsAKeptTransactionWhoseRivalHasExpired() {
     restore(first);
     accepted.restore(
-        List.of(new SavedTransaction(sentBy(1, 0, 5), claimOf(0), 1, 0, SavedTransaction.OWN)));
+        List.of(new SavedTransaction(sentBy(1, 0, 5), senderNonceOf(0), 1, 0, SavedTransaction.OWN)));
     fillThePool();
     finalizeEmptyBlocks(1);
     assertThat(nextNonce()).isOne();
@@ -426,7 +426,7 @@ class KeptTest extends RecordsFixture {
     Block block = extend(first);
     pool.finalized(block.header());
     AcceptedTransactions restarted = newRecords(PoolLimits.DEFAULT, block.header());
-    restarted.restore(List.of(SavedTransaction.unclaimed(first)));
+    restarted.restore(List.of(SavedTransaction.unnamed(first)));
     List<TransactionStatus> fates = new ArrayList<>();
     restarted.accept(first, "client", fates::add);
     new Resubmitter(restarted, this::use, ROUTINE).run();
@@ -528,7 +528,7 @@ class KeptTest extends RecordsFixture {
     return nextNonceOf(1);
   }
 
-  private static Claim claimOf(long nonce) {
-    return new Claim(ToyChain.account(1), nonce);
+  private static SenderNonce senderNonceOf(long nonce) {
+    return new SenderNonce(ToyChain.account(1), nonce);
   }
 }

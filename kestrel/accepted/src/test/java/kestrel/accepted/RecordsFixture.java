@@ -39,8 +39,8 @@ abstract class RecordsFixture extends PoolFixture {
         followed, limits, waitLimit, new AcceptedTransactions.Listener() {});
   }
 
-  final NonceIndex.Use use(SavedTransaction.Claim claim, Header finalized) {
-    return chain.use(claim.sender(), claim.nonce(), finalized);
+  final NonceIndex.Use use(SavedTransaction.SenderNonce senderNonce, Header finalized) {
+    return chain.use(senderNonce.sender(), senderNonce.nonce(), finalized);
   }
 
   long nextNonceOf(int sender) {
@@ -73,7 +73,7 @@ abstract class RecordsFixture extends PoolFixture {
   }
 
   void restore(Transaction... transactions) {
-    accepted.restore(Stream.of(transactions).map(SavedTransaction::unclaimed).toList());
+    accepted.restore(Stream.of(transactions).map(SavedTransaction::unnamed).toList());
   }
 
   void finalizeEmptyBlocks(int count) {

@@ -62,14 +62,14 @@ class SetAsideTest extends RecordsFixture {
     chain.lastBlock = 64;
     Block birth = extend();
     watch(mortal);
-    List<SavedTransaction> journal = new ArrayList<>(accepted.takeUnsaved());
+    List<SavedTransaction> saver = new ArrayList<>(accepted.takeUnsaved());
     pool.retract(birth, chain.genesis);
     chain.orphaned.add(mortal);
     finalizeEmptyBlocks(1);
-    journal.addAll(accepted.takeUnsaved());
+    saver.addAll(accepted.takeUnsaved());
 
     AcceptedTransactions restarted = newRecords(PoolLimits.DEFAULT, pool.head());
-    restarted.restore(List.of(journal.getLast()));
+    restarted.restore(List.of(saver.getLast()));
     new Resubmitter(restarted, this::use, ROUTINE).run();
     assertThat(restarted.nextNonce(ToyChain.account(1), 0)).isEqualTo(new NextNonce(0, true));
   }

@@ -112,7 +112,7 @@ class BlockImporterTest {
   }
 
   @Test
-  void trialsOnAnOlderStateChangeNoVerdictOnABlockThatWaited(@TempDir Path folder) {
+  void speculationsOnAnOlderStateChangeNoVerdictOnABlockThatWaited(@TempDir Path folder) {
     store.close();
     byte[] sender = new byte[Key.BYTES];
     sender[0] = 'z';
@@ -149,10 +149,10 @@ class BlockImporterTest {
   }
 
   @Test
-  void trialsLeaveNothingInTheBlock() {
+  void speculationsLeaveNothingInTheBlock() {
     BuildResult.Draft draft = draft(transactions(8));
     importer.validate(genesis, Scribe.transaction(9));
-    importer.rehearse(sealed(draft), AUTHOR);
+    importer.warmUp(sealed(draft), AUTHOR);
     assertThat(store.hasState(sealed(draft).hash())).isFalse();
     assertThat(verdictOf(importer.importBlock(sealed(draft))))
         .usingRecursiveComparison()

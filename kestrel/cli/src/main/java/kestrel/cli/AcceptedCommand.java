@@ -16,7 +16,7 @@ import kestrel.files.DurableFiles;
 import kestrel.files.FileDisk;
 import kestrel.node.config.Config;
 import kestrel.node.pool.ExportedNames;
-import kestrel.node.pool.JournalFile;
+import kestrel.node.pool.AcceptedFile;
 import kestrel.node.pool.KeeperList;
 import kestrel.protocol.OperatorError;
 import kestrel.store.GenesisFile;
@@ -55,14 +55,14 @@ final class AcceptedCommand {
   }
 
   static int exportTo(Path file, Config config) throws IOException {
-    if (!JournalFile.isIn(config.transactionsFolder()) && !hasOwnChain(config)) {
+    if (!AcceptedFile.isIn(config.transactionsFolder()) && !hasOwnChain(config)) {
       throw new OperatorError(
           "nothing was written, since no Kestrel has run on "
               + config.data()
               + ". Is it the right folder, for this client, and is its disk mounted?");
     }
-    try (JournalFile journal = journalOf(config)) {
-      JournalFile.Contents contents = journal.read();
+    try (AcceptedFile acceptedFile = acceptedFileOf(config)) {
+      AcceptedFile.Contents contents = acceptedFile.read();
       Hash genesis = GenesisFile.header(config.genesis()).hash();
       if (KeeperList.showsOld(
           new FileDisk(config.keepersFolder()), genesis, config.data(), contents.stamps())) {
@@ -72,7 +72,7 @@ final class AcceptedCommand {
                 + " is older than its list of keepers."
                 + " Run the node until they have given back what it had accepted.");
       }
-      List<Key> keepers = new ArrayList<>(journal.heirOf());
+      List<Key> keepers = new ArrayList<>(acceptedFile.heirOf());
       if (Files.exists(config.identityFile())) {
         keepers.add(config.identity().key());
       }
@@ -90,7 +90,7 @@ final class AcceptedCommand {
     if (Files.exists(config.operatorAddressFile())
         && Files.exists(config.chainFolder())
         && !hasOwnChain(config)
-        && !JournalFile.isIn(config.transactionsFolder())) {
+        && !AcceptedFile.isIn(config.transactionsFolder())) {
       throw new OperatorError(
           "nothing was taken, since another client has run on " + config.data());
     }
@@ -101,9 +101,9 @@ final class AcceptedCommand {
             ExportedNames.parse(lines.filter(not(String::isBlank)), namesBeside(file).toString());
       }
     }
-    try (JournalFile journal = journalOf(config);
+    try (AcceptedFile acceptedFile = acceptedFileOf(config);
         Stream<String> lines = Files.lines(file)) {
-      return journal.takeOver(lines.filter(not(String::isBlank)), file.toString(), names);
+      return acceptedFile.takeOver(lines.filter(not(String::isBlank)), file.toString(), names);
     }
   }
 
@@ -122,7 +122,7 @@ final class AcceptedCommand {
         });
   }
 
-  private static JournalFile journalOf(Config config) throws IOException {
-    return JournalFile.lock(new FileDisk(config.transactionsFolder()));
+  private static AcceptedFile acceptedFileOf(Config config) throws IOException {
+    return AcceptedFile.lock(new FileDisk(config.transactionsFolder()));
   }
 }

@@ -164,7 +164,7 @@ public final class JoinCommand implements Callable<Integer> {
     }
   }
 
-  /** The lock comes with the checkpoint, since a forged state could claim any. */
+  /** The lock comes with the checkpoint, since a forged state could state any. */
   private void refuseUnlessAllowed(String problem) {
     if (!allowExpired) {
       throw new OperatorError(

@@ -90,11 +90,11 @@ public final class BlockBuilder {
   private void fill(Candidates candidates, BooleanSupplier stop, IntSupplier wanted) {
     if (run instanceof BlockRun begun) {
       guarded(() -> {
-        try (var trials =
-            new CandidateTrials(
+        try (var speculations =
+            new CandidateRuns(
                 () -> candidates.nextBatch(wanted.getAsInt()),
                 batch -> tryAhead.apply(batch, candidates))) {
-          take(begun, candidates, trials, stop);
+          take(begun, candidates, speculations, stop);
         }
         return size();
       });
@@ -122,11 +122,11 @@ public final class BlockBuilder {
   private void take(
       BlockRun run,
       Candidates candidates,
-      Iterator<SpeculatedTransaction> trials,
+      Iterator<SpeculatedTransaction> speculations,
       BooleanSupplier stop) {
     int room = candidates.limit() - size();
-    while (room > 0 && !run.isFull() && !stop.getAsBoolean() && trials.hasNext()) {
-      SpeculatedTransaction candidate = trials.next();
+    while (room > 0 && !run.isFull() && !stop.getAsBoolean() && speculations.hasNext()) {
+      SpeculatedTransaction candidate = speculations.next();
       if (candidates.isPassedOver(candidate.transaction())) {
         continue;
       }

@@ -21,7 +21,7 @@ import kestrel.node.monitor.MonitorServer;
 import kestrel.node.monitor.StakeReport;
 import kestrel.node.monitor.StatusCollector;
 import kestrel.node.peers.ConnectedPeers;
-import kestrel.node.pool.JournalFile;
+import kestrel.node.pool.AcceptedFile;
 import kestrel.pair.link.SignerLink;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.Header;
@@ -112,8 +112,8 @@ public final class KestrelNode {
     Blockchain chain = openChain();
     Header finalized = chain.store().finalized();
     Identity identity = config.identity();
-    JournalFile journal = JournalFile.lock(new FileDisk(config.transactionsFolder()));
-    files.push(journal);
+    AcceptedFile acceptedFile = AcceptedFile.lock(new FileDisk(config.transactionsFolder()));
+    files.push(acceptedFile);
     NodeWorld world =
         new NodeWorld(
             surroundings.clock(),
@@ -122,7 +122,7 @@ public final class KestrelNode {
             signer,
             linkToSigner(identity, chain.store().genesis()),
             new FileDisk(config.signingFolder()),
-            journal.disk(),
+            acceptedFile.disk(),
             new FileDisk(config.keepersFolder()),
             identity.key(),
             identity.secretHash(),

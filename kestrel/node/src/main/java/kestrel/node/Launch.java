@@ -78,8 +78,8 @@ public final class Launch {
   }
 
   /**
-   * Trusts the logs and claims the word, in that order, so that no power cut uses the word up and
-   * leaves a log untrusted. If the claim fails it takes that trust back, and says so.
+   * Trusts the logs and takes the word, in that order, so that no power cut uses the word up and
+   * leaves a log untrusted. If that fails it withdraws the trust, and says so.
    */
   public boolean carryOut(Signer signer, Path data) throws SignerException {
     List<Key> doubted =
@@ -88,7 +88,7 @@ public final class Launch {
         doubted.stream()
             .<SigningRequest>map(key -> new SigningRequest.Trust(key, Position.ZERO, 0))
             .toList());
-    if (claim(keysOf(signer), data)) {
+    if (take(keysOf(signer), data)) {
       log.info("This start launches a new network, so every signing log is trusted");
       return true;
     }
@@ -110,29 +110,29 @@ public final class Launch {
     }
     return !isMissed
         && Files.isWritable(folder)
-        && claimsOf(keys, data).stream().noneMatch(Files::exists);
+        && marksOf(keys, data).stream().noneMatch(Files::exists);
   }
 
-  /** Closes the word to this process, which had counted on it and could not claim it. */
+  /** Closes the word to this process, which had counted on it and could not take it. */
   Missed miss() {
     isMissed = true;
     return new Missed();
   }
 
   /** Durably uses the word up for these, and says whether it was there and unused for them all. */
-  public boolean claim(List<Key> keys, Path data) {
+  public boolean take(List<Key> keys, Path data) {
     if (!Files.isDirectory(folder)) {
       return false;
     }
     try {
-      return DurableFiles.createEmpty(folder, claimsOf(keys, data));
+      return DurableFiles.createEmpty(folder, marksOf(keys, data));
     } catch (IOException e) {
       log.warn("{} cannot be written: {}", folder, e.toString());
       return false;
     }
   }
 
-  private List<Path> claimsOf(List<Key> keys, Path data) {
+  private List<Path> marksOf(List<Key> keys, Path data) {
     List<String> names = new ArrayList<>();
     keys.forEach(key -> names.add(key.toString().substring(2)));
     names.add(
@@ -156,7 +156,7 @@ public final class Launch {
     }
   }
 
-  /** It is renamed first, or a node that is starting could claim a file that was just deleted. */
+  /** It is renamed first, or a node that is starting could take a file that was just deleted. */
   private void remove() {
     Path spent = folder.resolveSibling(folder.getFileName() + "-" + ProcessHandle.current().pid());
     try {

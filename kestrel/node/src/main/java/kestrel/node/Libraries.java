@@ -7,7 +7,7 @@ import kestrel.crypto.Signature;
 import kestrel.crypto.SignatureScheme;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
-import kestrel.transport.TlsRehearsal;
+import kestrel.transport.TlsWarmUp;
 
 /** Loads what the first peer will need, while the starting node opens its files. */
 final class Libraries {
@@ -15,7 +15,7 @@ final class Libraries {
 
   static CompletableFuture<?> load(Threads threads) {
     threads.executor(NodeThread.VERIFY).execute(Libraries::verifySomething);
-    return CompletableFuture.supplyAsync(TlsRehearsal::run, threads.executor(NodeThread.REHEARSE));
+    return CompletableFuture.supplyAsync(TlsWarmUp::run, threads.executor(NodeThread.WARM_UP));
   }
 
   private static void verifySomething() {

@@ -90,7 +90,7 @@ class KestrelNodeTest {
     new Keystore(config).add(List.of(TestNetwork.seed(0)));
     Surroundings real = Surroundings.real(config);
     AtomicInteger starts = new AtomicInteger();
-    // The node asks for more methods after it has seen the launch, and before it claims it.
+    // The node asks for more methods after it has seen the launch, and before it takes it.
     Surroundings overtaken =
         new Surroundings(
             real.clock(),

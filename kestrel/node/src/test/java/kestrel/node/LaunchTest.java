@@ -31,13 +31,13 @@ class LaunchTest {
 
   @Test
   void aKeyOrAFolderThatHasUsedItCannotAgain() throws IOException {
-    assertThat(launch.claim(List.of(KEY), data)).isFalse();
+    assertThat(launch.take(List.of(KEY), data)).isFalse();
     launch.declare();
 
-    assertThat(launch.claim(List.of(KEY), data)).isTrue();
+    assertThat(launch.take(List.of(KEY), data)).isTrue();
     assertThat(launch.isOpenTo(List.of(KEY), data.resolve("other"))).isFalse();
-    assertThat(launch.claim(List.of(KEY), data.resolve("other"))).isFalse();
-    assertThat(launch.claim(List.of(), data)).isFalse();
+    assertThat(launch.take(List.of(KEY), data.resolve("other"))).isFalse();
+    assertThat(launch.take(List.of(), data)).isFalse();
   }
 
   @Test
@@ -53,7 +53,7 @@ class LaunchTest {
   @Test
   void nothingIsLeftOfItAfterwards() throws IOException {
     launch.declare();
-    launch.claim(List.of(KEY), data);
+    launch.take(List.of(KEY), data);
 
     launch.follow(SmallChain.child(SmallChain.GENESIS, 1, null));
 
@@ -66,7 +66,7 @@ class LaunchTest {
   void aWordWhoseUseCannotBeRecordedServesNobody() throws IOException {
     Path link = Files.createSymbolicLink(folder.resolve("genesis.launch"), Path.of("/proc"));
 
-    assertThat(launch.claim(List.of(KEY), data)).isFalse();
+    assertThat(launch.take(List.of(KEY), data)).isFalse();
     Files.delete(link);
   }
 }

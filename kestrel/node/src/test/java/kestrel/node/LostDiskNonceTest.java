@@ -18,7 +18,7 @@ import kestrel.execution.host.ProgramCache;
 import kestrel.files.MemoryDisk;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.pool.ExportedNames;
-import kestrel.node.pool.JournalFile;
+import kestrel.node.pool.AcceptedFile;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeepFor;
@@ -130,7 +130,7 @@ class LostDiskNonceTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"\nbroken\n", ""})
-  void orWhenBothOfTheJournalsFilesAreDamaged(String left) throws IOException {
+  void orWhenBothOfTheAcceptedFilesFilesAreDamaged(String left) throws IOException {
     accept(1);
     node.kill();
     for (String file : List.of("journal", "journal.copy")) {
@@ -253,10 +253,10 @@ class LostDiskNonceTest {
     node.kill();
     node.loseData();
     keeper.kill();
-    JournalFile.Contents exported = new JournalFile(keeper.transactions).read();
+    AcceptedFile.Contents exported = new AcceptedFile(keeper.transactions).read();
     ExportedNames names = ExportedNames.of(List.of(keeper.identity()), exported.kept());
     keeper.loseMachine();
-    new JournalFile(keeper.transactions)
+    new AcceptedFile(keeper.transactions)
         .takeOver(exported.lines(), "export", ExportedNames.parse(names.lines(), "names"));
     restart(keeper);
     restart(node);
@@ -322,7 +322,7 @@ class LostDiskNonceTest {
     keeper.kill();
     node.kill();
     node.loseData();
-    new JournalFile(node.transactions)
+    new AcceptedFile(node.transactions)
         .takeOver(Stream.of(), "export", ExportedNames.of(List.of(keeper.identity()), List.of()));
     restart(node);
     assertThat(node.rpc().errorOf(NEXT_NONCE, Hex.encode(SENDER))).isEqualTo(BEHIND);

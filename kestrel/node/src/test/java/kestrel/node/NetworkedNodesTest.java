@@ -199,7 +199,7 @@ class NetworkedNodesTest {
     TestNode minority = network.start(3);
     network.start(0, 1, 2);
     network.runUntil(() -> minority.durable().number() == 2);
-    minority.threads().stick(NodeThread.JOURNAL);
+    minority.threads().stick(NodeThread.SAVER);
     minority.wires().pull();
     var answer = minority.rpc().begin("author_submitAndWatchExtrinsic", TRANSACTION);
     network.runUntil(() -> minority.pool().size() == 0);

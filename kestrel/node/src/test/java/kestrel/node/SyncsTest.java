@@ -107,7 +107,7 @@ class SyncsTest {
 
   @Test
   void aNewStoreSyncsItsMarkAndEveryFolderOnTheWayToIt() throws IOException {
-    assertThat(syncedBy(new StoreFolder(top.resolve("a/store"))::claim))
+    assertThat(syncedBy(new StoreFolder(top.resolve("a/store"))::markAsStore))
         .startsWith("a/store/FORMAT", "a/store", "a", "");
   }
 
@@ -125,7 +125,7 @@ class SyncsTest {
     Launch launch = new Launch(top.resolve("genesis"));
     launch.declare();
 
-    assertThat(syncedBy(() -> launch.claim(List.of(), top))).containsExactly("genesis.launch");
+    assertThat(syncedBy(() -> launch.take(List.of(), top))).containsExactly("genesis.launch");
   }
 
   @Test

@@ -104,7 +104,7 @@ final class TestNode {
               stakes);
       TestWires wires = new TestWires(network, this, wiring::post);
       DirectClient rpc =
-          new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.JOURNAL) || network.step());
+          new DirectClient(wiring.rpc(), () -> threads.step(NodeThread.SAVER) || network.step());
       life = new Life(threads, chain, wiring, wires, rpc);
       wiring.run(wires);
     } catch (IOException | SignerException e) {
@@ -113,7 +113,7 @@ final class TestNode {
   }
 
   /**
-   * Tasks that have not run never will, and the signer and the journal lose whatever they had not
+   * Tasks that have not run never will, and the signer and the accepted file lose whatever they had not
    * synced.
    */
   void kill() {
@@ -159,7 +159,7 @@ final class TestNode {
         Stream.of(NodeThread.values())
             .filter(thread -> thread != NodeThread.COPIES && random.nextInt(4) == 0)
             .flatMap(thread ->
-                thread == NodeThread.JOURNAL
+                thread == NodeThread.SAVER
                     ? Stream.of(thread, NodeThread.COPIES)
                     : Stream.of(thread));
     threads().stick(some.toArray(NodeThread[]::new));

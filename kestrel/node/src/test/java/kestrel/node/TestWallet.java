@@ -167,8 +167,8 @@ final class TestWallet {
       return false;
     }
     // Once it is saved the node must keep it, even if no copy is ever confirmed (R5.3).
-    while (node.threads().isDue(NodeThread.JOURNAL)) {
-      node.threads().step(NodeThread.JOURNAL);
+    while (node.threads().isDue(NodeThread.SAVER)) {
+      node.threads().step(NodeThread.SAVER);
     }
     answer.thenAccept(late -> {
       if (late.has("error")) {

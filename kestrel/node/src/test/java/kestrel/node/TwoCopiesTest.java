@@ -158,7 +158,7 @@ class TwoCopiesTest {
   }
 
   private void assertTheAnswerWaitsForTheDiskOf(TestNode node, TestNode asked) {
-    node.threads().stick(NodeThread.JOURNAL);
+    node.threads().stick(NodeThread.SAVER);
     CompletableFuture<JsonNode> answer = asked.rpc().begin(SUBMIT, HEX);
     network.settle();
     assertThat(answer).isNotDone();

@@ -33,7 +33,7 @@ record PoolMethods(
     ChainView view,
     BlockImporter importer,
     AcceptedTransactions accepted,
-    Journal journal,
+    Safekeeping safekeeping,
     Copies copies,
     Supplier<CompletableFuture<?>> whenRelaying,
     LongSupplier presentSlot,
@@ -152,7 +152,7 @@ record PoolMethods(
               early.hold(
                   attempt.transaction,
                   caughtUp ->
-                      copied(attempt, CompletableFuture.allOf(journal.whenSafe(), caughtUp))));
+                      copied(attempt, CompletableFuture.allOf(safekeeping.whenSafe(), caughtUp))));
     }
     if (view.standing().diverged()) {
       throw Errors.diverged();
@@ -183,8 +183,8 @@ record PoolMethods(
 
   private CompletableFuture<Boolean> confirmed(Attempt attempt, Copies.Standing standing) {
     return standing == Copies.Standing.SUFFICIENT
-        ? journal.whenSafe().thenApply(_ -> true)
-        : copied(attempt, journal.whenSafe());
+        ? safekeeping.whenSafe().thenApply(_ -> true)
+        : copied(attempt, safekeeping.whenSafe());
   }
 
   private CompletableFuture<Boolean> copied(Attempt attempt, CompletableFuture<?> ready) {
@@ -221,7 +221,7 @@ record PoolMethods(
       accepted.unwatch(transaction.hash(), attempt.watcher);
       throw Errors.acceptedAlready();
     }
-    journal.save();
+    safekeeping.save();
     return isAccepted
         .get()
         .thenApply(is -> {

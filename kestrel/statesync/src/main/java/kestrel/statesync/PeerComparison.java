@@ -76,7 +76,7 @@ final class PeerComparison {
     // From the top down, so that no stretch of headers is fetched twice.
     peers.sort(Comparator.comparingLong(peer -> -peer.status().finalized().number()));
     for (SyncPeers.Peer peer : peers) {
-      if (claimsAnotherChain(peer, pivot)) {
+      if (namesAnotherChain(peer, pivot)) {
         refuseIfProven(peer, pivot);
       } else if (peer.isKestrel()) {
         executeWhereItStands(peer, pivot);
@@ -132,11 +132,11 @@ final class PeerComparison {
     return false;
   }
 
-  private boolean claimsAnotherChain(SyncPeers.Peer peer, Header pivot)
+  private boolean namesAnotherChain(SyncPeers.Peer peer, Header pivot)
       throws InterruptedException {
-    BlockId claimed = peer.status().finalized();
-    if (claimed.number() <= pivot.number()) {
-      return claimed.number() > trusted.header().number() && isOffChain(claimed);
+    BlockId named = peer.status().finalized();
+    if (named.number() <= pivot.number()) {
+      return named.number() > trusted.header().number() && isOffChain(named);
     }
     return headers(peer.source(), new GetBlocks.UpFrom(pivot.number()), 1).stream()
         .anyMatch(header -> !header.equals(pivot));

@@ -204,7 +204,7 @@ class PeerComparisonTest {
   }
 
   @Test
-  void validBlocksThatTwoPeersShareDoNotEndTheSecondOnesTrial() {
+  void validBlocksThatTwoPeersShareDoNotEndTheSecondOnesTurn() {
     ours = chain(0, 60);
     Status belowIt = new Status(ours.get(40).id(), ours.get(40).id(), FIRST);
     SyncPeers forgetful = peer(ours, 40, MEMBER).source();

@@ -73,7 +73,7 @@ public final class Store implements AutoCloseable {
   private final List<Runnable> closers = new ArrayList<>();
 
   private Store(StoreFolder folder, StoreOptions options, Consumer<Store> ifStateless) {
-    folder.claim();
+    folder.markAsStore();
     try {
       chain = new RocksDatabase(folder.chain(), options.withDirectReads(false));
       closers.add(chain::close);
@@ -99,7 +99,7 @@ public final class Store implements AutoCloseable {
           new BlockUpkeep(chain, blocks, states, options, folder.chain().toFile()::getUsableSpace);
       closers.add(upkeep::close);
       if (isStateless()) {
-        folder.claim();
+        folder.markAsStore();
         rows.deleteUnnamedFiles();
         ifStateless.accept(this);
       }

@@ -310,7 +310,7 @@ class StoreTest {
   }
 
   @Test
-  void aFolderWhoseMarkWasCutShortIsClaimedAgainAndDeletingLeavesItEmpty() throws IOException {
+  void aFolderWhoseMarkWasCutShortIsMarkedAgainAndDeletingLeavesItEmpty() throws IOException {
     Path folder = Files.createDirectory(temp.resolve("interrupted"));
     Files.createFile(folder.resolve("FORMAT"));
 

@@ -68,11 +68,11 @@ final class EvictionOrder {
     return withGaps.isEmpty() ? null : withGaps.first();
   }
 
-  /** Whether a holder gives up room behind its gap to a claimant that needs this much more. */
-  static boolean yieldsGap(SenderQueue holder, SenderQueue claimant, long extra) {
-    int byProspect = holder.prospect().compareTo(claimant.prospect());
+  /** Whether a holder gives up room behind its gap to a newcomer that needs this much more. */
+  static boolean yieldsGap(SenderQueue holder, SenderQueue newcomer, long extra) {
+    int byProspect = holder.prospect().compareTo(newcomer.prospect());
     return byProspect < 0
-        || (byProspect == 0 && holder.futureWeight > claimant.futureWeight + extra);
+        || (byProspect == 0 && holder.futureWeight > newcomer.futureWeight + extra);
   }
 
   /** Among the runs that are not {@linkplain #isSmall small}. */

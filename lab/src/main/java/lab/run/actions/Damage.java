@@ -21,7 +21,7 @@ final class Damage implements Action {
   private static final Pattern CAUSE = Pattern.compile("(?i)damaged|corrupt|checksum|unreadable");
 
   /** How long a node that carries on is left to come upon the damage. */
-  private static final int TRIAL_UNITS = 5;
+  private static final int WATCHED_UNITS = 5;
 
   private final String part;
   private final Pattern files;
@@ -53,7 +53,7 @@ final class Damage implements Action {
 
     Trouble trouble = new Trouble(turn, node);
     trouble.tryToStart(List.of(part));
-    Thread.sleep(node.isRunning() ? TRIAL_UNITS * turn.host().site().unitMillis() : 0);
+    Thread.sleep(node.isRunning() ? WATCHED_UNITS * turn.host().site().unitMillis() : 0);
     trouble.expectMessage(CAUSE);
     turn.measure("stopped", node.isRunning() ? 0 : 1);
     if (!node.isRunning()) {

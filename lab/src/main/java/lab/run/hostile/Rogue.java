@@ -35,7 +35,7 @@ final class Rogue {
   private final LongAdder blows;
   private @Nullable Visit visit;
   private Status heard;
-  private @Nullable Status claim;
+  private @Nullable Status pretence;
   private boolean reads = true;
   private int ticks;
 
@@ -76,8 +76,8 @@ final class Rogue {
   }
 
   /** What to say in place of echoing the victim. */
-  void claim(Status status) {
-    claim = status;
+  void pretend(Status status) {
+    pretence = status;
   }
 
   void stopReading() {
@@ -101,7 +101,7 @@ final class Rogue {
 
   private void tick(Runnable strike) {
     if (ticks % TICKS_PER_STATUS == 0) {
-      send(claim == null ? heard : claim);
+      send(pretence == null ? heard : pretence);
     }
     // The first tick is left to the greeting, which raw bytes would overtake.
     if (ticks++ > 0) {

@@ -112,14 +112,14 @@ final class Tactics {
   }
 
   /**
-   * Headers from nowhere, under the claim of a long chain that is never served. Or, in a traitor's
+   * Headers from nowhere, under the pretence of a long chain that is never served. Or, in a traitor's
    * slot, ever more rival blocks with real seals: some with a wrong root, some with no body to get.
    */
   void blocks(Rogue rogue) {
     Status victim = rogue.heard();
     if (isBlatant) {
       BlockId nowhere = new BlockId(hash(), victim.head().number() + random.nextInt(1_000));
-      rogue.claim(new Status(nowhere, nowhere, victim.position()));
+      rogue.pretend(new Status(nowhere, nowhere, victim.position()));
     }
     for (int i = 0; i < BLOCKS_PER_TICK; i++) {
       BlockId parent = isBlatant ? new BlockId(hash(), victim.head().number()) : victim.head();
@@ -148,7 +148,7 @@ final class Tactics {
 
   /** Takes up a place, and does nothing with it. */
   void squat(Rogue rogue) {
-    rogue.claim(new Status(genesis.id(), genesis.id(), rogue.heard().position()));
+    rogue.pretend(new Status(genesis.id(), genesis.id(), rogue.heard().position()));
   }
 
   void askAndNeverRead(Rogue rogue) {

@@ -48,8 +48,8 @@ public final class GenesisCheck {
     if (isShipped) {
       flaws.addAll(new ProgramSettings(genesis, state).flaws());
     }
-    TrialBlock trial = new TrialBlock(genesis, state);
-    (isShipped ? trial.withPayment() : trial.empty()).ifPresent(flaws::add);
+    FirstBlock first = new FirstBlock(genesis, state);
+    (isShipped ? first.withPayment() : first.empty()).ifPresent(flaws::add);
     return flaws;
   }
 

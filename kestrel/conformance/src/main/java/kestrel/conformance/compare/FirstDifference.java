@@ -54,20 +54,20 @@ public record FirstDifference(ClientAnswer first, ClientAnswer second, Differenc
       String calls = place.group().substring(0, place.group().lastIndexOf('/'));
       int index = Integer.parseInt(place.group(3));
       // The call before is shown too: a wrong value read shows only in what is done with it.
-      for (ClientAnswer claim : List.of(first, second)) {
+      for (ClientAnswer said : List.of(first, second)) {
         for (int i = Math.max(0, index - 1); i <= index; i++) {
-          lines.add(hostCall(claim, claim.answer().at(calls).path(i), i));
+          lines.add(hostCall(said, said.answer().at(calls).path(i), i));
         }
       }
     }
     return lines;
   }
 
-  private static String hostCall(ClientAnswer claim, JsonNode call, int index) {
+  private static String hostCall(ClientAnswer said, JsonNode call, int index) {
     String name = call.path("name").asString("nothing");
     String key =
         name.startsWith("ext_storage") ? " on key " + call.path("args").path(0).asString("") : "";
-    return "  host call %d of %s is %s%s".formatted(index, claim.source(), name, key);
+    return "  host call %d of %s is %s%s".formatted(index, said.source(), name, key);
   }
 
   private Matcher inTrace() {

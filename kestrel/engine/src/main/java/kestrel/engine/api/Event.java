@@ -98,7 +98,7 @@ public sealed interface Event {
   /** Answers {@link Effect.Serve}, once the answer has left the peer's queue or been dropped. */
   record Served(PeerId peer, int bytes) implements Event {}
 
-  /** The peer claims another finalized chain: ask for its justifications from this set on (D4). */
+  /** The peer names another finalized chain: ask for its justifications from this set on (D4). */
   record Doubted(PeerId peer, long setId) implements Event {}
 
   /**

@@ -171,13 +171,13 @@ public final class Consensus extends ConsensusView implements SyncInputs {
     parts.finalizing.stayDiverged();
   }
 
-  /** D3: a node that fetches a rejected block again rests until the trial ends. */
-  public void beginTrial() {
-    parts.rest.beginTrial();
+  /** D3: a node that fetches a rejected block again rests until its probation ends. */
+  public void beginProbation() {
+    parts.rest.beginProbation();
   }
 
-  public void endTrial() {
-    parts.rest.endTrial();
+  public void endProbation() {
+    parts.rest.endProbation();
   }
 
   /** The driver holds the body of a header that it has given. */

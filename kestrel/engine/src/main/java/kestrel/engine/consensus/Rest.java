@@ -7,7 +7,7 @@ import kestrel.engine.validator.ClaimRules;
 final class Rest {
   private final SlotClock clock;
   private final ClaimRules claims;
-  private boolean isOnTrial;
+  private boolean isOnProbation;
   private long sinceMillis = Long.MAX_VALUE;
 
   Rest(SlotClock clock, ClaimRules claims) {
@@ -17,7 +17,7 @@ final class Rest {
 
   /** N13. When a rest ends, the keys listen for twins again (S13.2). */
   void setInArrears(boolean rests) {
-    if (rests || isOnTrial) {
+    if (rests || isOnProbation) {
       sinceMillis = Math.min(sinceMillis, clock.timerMillis());
     } else if (isResting()) {
       claims.listenAgain(sinceMillis);
@@ -25,17 +25,17 @@ final class Rest {
     }
   }
 
-  void beginTrial() {
-    isOnTrial = true;
+  void beginProbation() {
+    isOnProbation = true;
     setInArrears(true);
   }
 
-  void endTrial() {
-    isOnTrial = false;
+  void endProbation() {
+    isOnProbation = false;
   }
 
-  boolean isOnTrial() {
-    return isOnTrial;
+  boolean isOnProbation() {
+    return isOnProbation;
   }
 
   boolean isResting() {

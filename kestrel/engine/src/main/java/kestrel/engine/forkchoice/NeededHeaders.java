@@ -109,7 +109,7 @@ public final class NeededHeaders {
     addChain(block, bytes);
   }
 
-  /** It goes by numbers too, so that a vote brings in no longer a chain than it claims to name. */
+  /** It goes by numbers too, so that a vote brings in no longer a chain than it names. */
   private void addChain(BlockId tip, long bytes) {
     BlockId block = tip;
     for (long left = bytes; left > needed.getOrDefault(block, -1L); ) {

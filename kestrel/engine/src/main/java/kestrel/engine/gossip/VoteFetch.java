@@ -34,15 +34,15 @@ public final class VoteFetch {
   /** Of one peer, round and kind. Past this, the oldest is forgotten. */
   private static final int MAX_TARGETS = 32;
 
-  /** Strangers' claims are followed up apart, so that they move nothing for vetted peers (N14). */
+  /** Strangers' bitmaps are followed up apart, so that they move nothing for vetted peers (N14). */
   private record Stage(Position position, VoteKind kind, boolean isVetted) {}
 
   /** What one peer has shown for one target, and which of that it has sent or been asked for. */
-  private record Claim(BitSet shown, BitSet settled) {}
+  private record Bitmap(BitSet shown, BitSet settled) {}
 
   /** The hunt for one stage's votes. Its arrays are by member. */
   private static final class Search {
-    final Map<Peer, Map<Ballot, Claim>> claims = new LinkedHashMap<>();
+    final Map<Peer, Map<Ballot, Bitmap>> bitmaps = new LinkedHashMap<>();
     final Map<Peer, BitSet> shownBy = new HashMap<>();
     final int[] showings;
     final long[] sinceMillis;
@@ -92,7 +92,7 @@ public final class VoteFetch {
     }
     List<Vote> votes = message.votes(set);
     votes.removeIf(vote -> !consensus.wouldHold(vote));
-    noteClaim(peer, message, votes);
+    noteBitmap(peer, message, votes);
     context.charge(peer, unchecked.offer(peer.id, votes) * Prices.SIGNATURE);
     return true;
   }
@@ -109,7 +109,7 @@ public final class VoteFetch {
 
   public void forget(Peer peer) {
     for (Search search : searches.values()) {
-      search.claims.remove(peer);
+      search.bitmaps.remove(peer);
       search.shownBy.remove(peer);
     }
   }
@@ -119,7 +119,7 @@ public final class VoteFetch {
       // What came may have been dropped since (F10). Peers show it again, and it is asked for
       // again.
       forgetTimer.after(context.units(PeerContext.RETRY_UNITS));
-      searches.values().forEach(search -> search.claims.clear());
+      searches.values().forEach(search -> search.bitmaps.clear());
     }
     if (timer.firesAfterResting(context.params.gossipMillis() / 10)) {
       searches.keySet().removeIf(stage -> !isWorthAsking(stage.position));
@@ -127,7 +127,7 @@ public final class VoteFetch {
     }
   }
 
-  private void noteClaim(Peer peer, Votes message, List<Vote> news) {
+  private void noteBitmap(Peer peer, Votes message, List<Vote> news) {
     Ballot ballot = message.ballot();
     if (!isWorthAsking(ballot.position())) {
       return;
@@ -136,15 +136,15 @@ public final class VoteFetch {
         searches.computeIfAbsent(
             new Stage(ballot.position(), ballot.kind(), peer.isVetted()),
             _ -> new Search(context.currentSet().size()));
-    Claim claim =
+    Bitmap bitmap =
         search
-            .claims
+            .bitmaps
             .computeIfAbsent(peer, _ -> new BoundedMap<>(MAX_TARGETS))
-            .computeIfAbsent(ballot, _ -> new Claim(new BitSet(), new BitSet()));
+            .computeIfAbsent(ballot, _ -> new Bitmap(new BitSet(), new BitSet()));
     BitSet included = BitSet.valueOf(message.included());
     BitSet have = BitSet.valueOf(message.have());
-    claim.shown.or(have);
-    claim.settled.or(included);
+    bitmap.shown.or(have);
+    bitmap.settled.or(included);
     // Nobody else is asked while these are checked. A forger pays with its connection.
     boolean isAwaited = !news.isEmpty() && context.place.parents() > 0 && isAwaited(ballot);
     for (Vote vote : news) {
@@ -183,7 +183,7 @@ public final class VoteFetch {
     consensus
         .heldVotes(stage.position.round())
         .forEach(each -> held.put(each.ballot(), each.members()));
-    List<Peer> peers = new ArrayList<>(search.claims.keySet());
+    List<Peer> peers = new ArrayList<>(search.bitmaps.keySet());
     Collections.shuffle(peers, context.random);
     peers.sort(Comparator.comparingInt(Peer::rank));
     // Votes of a round that this node has left are in no hurry, and are relayed in none.
@@ -191,17 +191,17 @@ public final class VoteFetch {
     int leisure = isPast ? 6 : 1;
     for (Peer peer : peers) {
       BitSet asking = new BitSet();
-      requireNonNull(search.claims.get(peer))
-          .forEach((ballot, claim) -> {
-            BitSet lacking = (BitSet) claim.shown.clone();
-            lacking.andNot(claim.settled);
-            lacking.andNot(held.getOrDefault(ballot, claim.settled));
+      requireNonNull(search.bitmaps.get(peer))
+          .forEach((ballot, bitmap) -> {
+            BitSet lacking = (BitSet) bitmap.shown.clone();
+            lacking.andNot(bitmap.settled);
+            lacking.andNot(held.getOrDefault(ballot, bitmap.settled));
             for (int member = lacking.nextSetBit(0);
                 member >= 0;
                 member = lacking.nextSetBit(member + 1)) {
               if (asking.get(member) || takeTurn(search, member, peer, leisure)) {
                 asking.set(member);
-                claim.settled.set(member);
+                bitmap.settled.set(member);
               }
             }
           });

@@ -107,7 +107,7 @@ public final class AddressBook {
     }
   }
 
-  /** Hearsay. Another's claim to a pinned peer's address must not make that public (N5.1). */
+  /** Hearsay. Another's Hello with a pinned peer's address must not make that public (N5.1). */
   void attribute(Entry entry, @Nullable Key identity) {
     if (identity != null && !entry.isProved && !pins.has(entry.identity)) {
       entry.identity = identity;

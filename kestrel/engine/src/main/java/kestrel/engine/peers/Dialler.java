@@ -239,7 +239,7 @@ final class Dialler {
     return entry;
   }
 
-  /** A peer may claim another's address, so only a dial shows who is there. */
+  /** A peer may name another's address, so only a dial shows who is there. */
   private List<AddressBook.Entry> unconnected() {
     Set<Key> connected = connected();
     List<AddressBook.Entry> entries = new ArrayList<>();

@@ -145,7 +145,7 @@ final class PeerSlots {
     return false;
   }
 
-  /** The peers in reserved places that no longer have a claim to one. */
+  /** The peers in reserved places that no longer have a right to one. */
   List<Peer> formerFellows() {
     return reserved().stream().filter(peer -> !mayHaveReservedPlace(peer)).toList();
   }

@@ -3,8 +3,8 @@
  *
  * <p>{@code AddressBook} remembers where peers are, {@code Dialler} calls them, and {@code
  * PeerSlots} decides who keeps a place when there are too many. Peers are strangers: every table
- * here has a bound, the work that a peer causes is charged to it in the {@code WorkLedger}, and a
- * claim that has not been proved holds nothing (N14).
+ * here has a bound, the work that a peer causes is charged to it in the {@code WorkLedger}, and an
+ * assertion that has not been proved holds nothing (N14).
  *
  * <p>Being late must never make more work. So waits grow with the {@code Load}, a retry asks for no
  * more than the first try did, and a node that is behind stops asking for transactions.

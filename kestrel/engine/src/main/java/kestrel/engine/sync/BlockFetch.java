@@ -92,7 +92,7 @@ final class BlockFetch {
           fetcher.next(
               lookup,
               each ->
-                  fetcher.roomAt(each) > REQUESTS_KEPT_FOR_BODIES ? claimOf(each, block) : null);
+                  fetcher.roomAt(each) > REQUESTS_KEPT_FOR_BODIES ? hintOf(each, block) : null);
       if (peer != null) {
         askForHeaders(peer, block, lookup);
       }
@@ -172,7 +172,7 @@ final class BlockFetch {
     }
     for (Header header : missing) {
       Lookup lookup = lookupOfBody(header.hash());
-      Peer peer = fetcher.next(lookup, each -> claimOfBody(each, header));
+      Peer peer = fetcher.next(lookup, each -> hintOfBody(each, header));
       if (peer != null && !rebuilder.ask(peer, header, lookup)) {
         askForBodies(peer, runFrom(peer, header, children));
       }
@@ -271,18 +271,18 @@ final class BlockFetch {
     return taken;
   }
 
-  private Lookup.@Nullable Claim claimOfBody(Peer peer, Header header) {
+  private Lookup.@Nullable Hint hintOfBody(Peer peer, Header header) {
     if (!rebuilder.canAsk(peer, header) && window.holdsBack(peer, header)) {
       return null;
     }
-    return rebuilder.hasDraft(peer, header) ? Lookup.Claim.BEGUN : claimOf(peer, header.id());
+    return rebuilder.hasDraft(peer, header) ? Lookup.Hint.BEGUN : hintOf(peer, header.id());
   }
 
-  private static Lookup.Claim claimOf(Peer peer, BlockId block) {
+  private static Lookup.Hint hintOf(Peer peer, BlockId block) {
     if (peer.knownBlocks.contains(block.hash())) {
-      return Lookup.Claim.STATED;
+      return Lookup.Hint.STATED;
     }
     boolean isLongEnough = peer.status().head().number() >= block.number();
-    return isLongEnough ? Lookup.Claim.IMPLIED : Lookup.Claim.NONE;
+    return isLongEnough ? Lookup.Hint.IMPLIED : Lookup.Hint.NONE;
   }
 }

@@ -19,7 +19,7 @@ final class CheckpointSync {
 
   void advance() {
     if (context.chain.soughtBelowCheckpoint() instanceof Hash block
-        && fetcher.next(lookup, _ -> Lookup.Claim.NONE) instanceof Peer peer) {
+        && fetcher.next(lookup, _ -> Lookup.Hint.NONE) instanceof Peer peer) {
       ask(peer, block);
     }
   }

@@ -20,7 +20,7 @@ import kestrel.protocol.wire.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes every request of sync (N14). Its callers say what they lack, and who claims to have it.
+ * Makes every request of sync (N14). Its callers say what they lack, and who says that it has it.
  *
  * <p>Three things bound a request. Its {@link Lookup} says whose turn it is. A peer may have only a
  * few open. And whole bodies, from all peers together, must fit the {@link BodyWindow}.
@@ -57,9 +57,9 @@ final class Fetcher {
     return requests.roomAt(peer);
   }
 
-  /** The peer to ask now, if any. One whose claim is given as null is not to be asked. */
-  @Nullable Peer next(Lookup lookup, Function<Peer, Lookup.@Nullable Claim> claims) {
-    return lookup.next(peer -> roomAt(peer) > 0 ? claims.apply(peer) : null);
+  /** The peer to ask now, if any. One whose hint is given as null is not to be asked. */
+  @Nullable Peer next(Lookup lookup, Function<Peer, Lookup.@Nullable Hint> hints) {
+    return lookup.next(peer -> roomAt(peer) > 0 ? hints.apply(peer) : null);
   }
 
   <A extends Answer> void ask(
@@ -92,7 +92,7 @@ final class Fetcher {
     ask(peer, id -> new GetJustifications(id, setId), Justifications.class, whenAnswered);
   }
 
-  /** The same, of a peer that claims none. It keeps no other request waiting. */
+  /** The same, of a peer that has given no hint. It keeps no other request waiting. */
   void pollForJustifications(Peer peer, long setId, Consumer<Justifications> whenAnswered) {
     requests.askAside(
         peer, id -> new GetJustifications(id, setId), Justifications.class, whenAnswered);

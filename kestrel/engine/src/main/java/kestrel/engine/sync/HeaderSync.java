@@ -40,10 +40,10 @@ final class HeaderSync {
   private final JustificationSync justifications;
   private final Map<PeerId, Trail> trails = new HashMap<>();
 
-  /** For the near heads that peers claim. */
+  /** For the near heads that peers name. */
   private final Map<BlockId, Lookup> descents = new HashMap<>();
 
-  /** For the next page of headers, from any peer that claims to be far ahead. */
+  /** For the next page of headers, from any peer that says it is far ahead. */
   private Lookup ascent;
 
   /** F's number when it last moved or the trails last began again, and the time of that. */
@@ -81,10 +81,10 @@ final class HeaderSync {
         trail.orphan = null;
         continue;
       }
-      List<Peer> claimers = near.computeIfAbsent(goal, _ -> new ArrayList<>());
+      List<Peer> offerers = near.computeIfAbsent(goal, _ -> new ArrayList<>());
       if (fetcher.hasPassed(trail.restUntilMillis) && fetcher.roomAt(peer) > 0) {
         if (trail.cursor == FROM_TIP && goal.number() <= intake.tipNumber() + NEAR) {
-          claimers.add(peer);
+          offerers.add(peer);
         } else if (lacks(head) && climbFrom(peer, trail) <= intake.headerHorizon()) {
           far.add(peer);
         }
@@ -116,8 +116,8 @@ final class HeaderSync {
     }
   }
 
-  private @Nullable Peer nextOf(List<Peer> claimers, Lookup lookup) {
-    return fetcher.next(lookup, peer -> claimers.contains(peer) ? Lookup.Claim.STATED : null);
+  private @Nullable Peer nextOf(List<Peer> offerers, Lookup lookup) {
+    return fetcher.next(lookup, peer -> offerers.contains(peer) ? Lookup.Hint.STATED : null);
   }
 
   private boolean lacks(BlockId block) {
@@ -125,9 +125,9 @@ final class HeaderSync {
         && context.chain.statusOf(block.hash()) == BlockStatus.UNKNOWN;
   }
 
-  private void descend(BlockId goal, List<Peer> claimers) {
+  private void descend(BlockId goal, List<Peer> offerers) {
     Lookup lookup = descents.computeIfAbsent(goal, _ -> fetcher.newLookup());
-    Peer peer = nextOf(claimers, lookup);
+    Peer peer = nextOf(offerers, lookup);
     if (peer == null) {
       return;
     }

@@ -28,7 +28,7 @@ public final class JustificationSync {
   private final JustificationQueue queue;
   private final StallPoll poll;
 
-  /** For each peer that claims to be ahead, when it may first be asked. */
+  /** For each peer that says it is ahead, when it may first be asked. */
   private final Map<Peer, Long> askMillis = new HashMap<>();
 
   /** It looks for any justification above the number, and is replaced when that moves. */
@@ -130,7 +130,7 @@ public final class JustificationSync {
       lookupNumber = proved;
       askMillis.clear();
     }
-    if (fetcher.next(lookup, peer -> isDue(peer, proved) ? Lookup.Claim.STATED : null)
+    if (fetcher.next(lookup, peer -> isDue(peer, proved) ? Lookup.Hint.STATED : null)
         instanceof Peer peer) {
       ask(peer, lookup);
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The search for one thing among the peers that may have it (N14). It says whom to ask, and when.
  * What to ask them, and when the thing has been found, are the caller's affair.
  *
- * <p>Usually one peer is asked at a time. But a claim is free to make, so a request holds back only
+ * <p>Usually one peer is asked at a time. But a hint is free to make, so a request holds back only
  * peers that are no better {@linkplain Peer#rank ranked}. And after the first timeout members,
  * other vetted peers and strangers take their turns side by side, so that no kind can starve
  * another.
@@ -28,7 +28,7 @@ final class Lookup {
   private static final int RETRIES_PER_SLOT = 4;
 
   /** What a peer has said of the thing, from the most promising to the least. */
-  enum Claim {
+  enum Hint {
     /** It has sent part of it. */
     BEGUN,
     /** It has said that it has it. */
@@ -39,14 +39,14 @@ final class Lookup {
   }
 
   /** A rank recovers in seconds, so by that alone the same silent peers could have every turn. */
-  private record Candidate(Peer peer, Claim claim, int timeoutsOfKind, int timeouts) {}
+  private record Candidate(Peer peer, Hint hint, int timeoutsOfKind, int timeouts) {}
 
   private static final Comparator<Candidate> BEST_FIRST =
-      Comparator.<Candidate, Boolean>comparing(each -> each.claim == Claim.NONE)
+      Comparator.<Candidate, Boolean>comparing(each -> each.hint == Hint.NONE)
           .thenComparingInt(Candidate::timeoutsOfKind)
           .thenComparingInt(Candidate::timeouts)
           .thenComparingInt(each -> each.peer.rank())
-          .thenComparing(Candidate::claim);
+          .thenComparing(Candidate::hint);
 
   /** Anyone can give an address and be dialled, so members are a kind of their own. */
   private record Kind(boolean isVetted, boolean hasProvedKey) {
@@ -101,8 +101,8 @@ final class Lookup {
     return !open.isEmpty();
   }
 
-  /** The peer to ask now, if any. One whose claim is given as null is not to be asked. */
-  @Nullable Peer next(Function<Peer, @Nullable Claim> claims) {
+  /** The peer to ask now, if any. One whose hint is given as null is not to be asked. */
+  @Nullable Peer next(Function<Peer, @Nullable Hint> hints) {
     if (context.now() < startMillis) {
       timer.at(startMillis);
       return null;
@@ -111,11 +111,11 @@ final class Lookup {
     allowRetries();
     List<Candidate> best = new ArrayList<>();
     for (Peer peer : context.peers()) {
-      Claim claim = tried.contains(peer) ? null : claims.apply(peer);
-      if (claim == null || isHeldBack(peer, claim)) {
+      Hint hint = tried.contains(peer) ? null : hints.apply(peer);
+      if (hint == null || isHeldBack(peer, hint)) {
         continue;
       }
-      Candidate candidate = candidate(peer, claim);
+      Candidate candidate = candidate(peer, hint);
       int order = best.isEmpty() ? 0 : BEST_FIRST.compare(candidate, best.getFirst());
       if (order < 0) {
         best.clear();
@@ -147,7 +147,7 @@ final class Lookup {
     open.removeIf(turn -> turn.peer.equals(peer));
   }
 
-  /** Ends the turn of a peer that has not delivered what it claimed to have. */
+  /** Ends the turn of a peer that has not delivered what it said that it had. */
   void failed(Peer peer) {
     open.stream().filter(turn -> turn.peer.equals(peer)).forEach(Lookup::blame);
     answered(peer);
@@ -190,12 +190,12 @@ final class Lookup {
     timer.at(retryMillis);
   }
 
-  private boolean isHeldBack(Peer peer, Claim claim) {
+  private boolean isHeldBack(Peer peer, Hint hint) {
     boolean isEarly = context.now() < firstTimeoutMillis;
     for (Turn turn : open) {
       boolean overtakes =
-          (peer.rank() < turn.rank && (claim != Claim.NONE || !isEarly))
-              || isQuicker(peer, claim, turn);
+          (peer.rank() < turn.rank && (hint != Hint.NONE || !isEarly))
+              || isQuicker(peer, hint, turn);
       if (!overtakes && (isEarly || Kind.of(peer).equals(Kind.of(turn.peer)))) {
         return true;
       }
@@ -204,16 +204,16 @@ final class Lookup {
   }
 
   /** A far peer often has a new block first, and a near one has it before that could answer. */
-  private boolean isQuicker(Peer peer, Claim claim, Turn turn) {
-    return claim.compareTo(Claim.STATED) <= 0
+  private boolean isQuicker(Peer peer, Hint hint, Turn turn) {
+    return hint.compareTo(Hint.STATED) <= 0
         && peer.rank() <= turn.rank
         && peer.roundTrip.overtakes(turn.peer.roundTrip, turn.askedMillis, context.now());
   }
 
-  private Candidate candidate(Peer peer, Claim claim) {
+  private Candidate candidate(Peer peer, Hint hint) {
     return new Candidate(
         peer,
-        claim,
+        hint,
         timeoutsByKind.getOrDefault(Kind.of(peer), 0),
         timeoutsByPeer.getOrDefault(peer, 0));
   }

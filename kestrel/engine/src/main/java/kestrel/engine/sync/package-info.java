@@ -9,7 +9,7 @@
  * for bodies and the targets of votes, {@code JustificationSync} for finality. So a lost answer, a
  * lying peer and a restart all need the same cure, which is to look again. Catching up over
  * thousands of blocks is no special mode, only these three running at full stretch. All ask through
- * one {@code Fetcher}, so that no peer holds anything up by claiming to have it (N14).
+ * one {@code Fetcher}, so that no peer holds anything up by saying that it has it (N14).
  *
  * <p>Sync reads consensus through {@code SyncView}, and feeds it through {@code SyncInputs}.
  */

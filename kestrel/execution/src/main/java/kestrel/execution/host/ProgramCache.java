@@ -87,7 +87,7 @@ public final class ProgramCache {
   public void compileAhead(State state, Executor workers) {
     for (byte[] key : List.of(CODE, NEXT_CODE)) {
       Hash hash = state.valueHash(key);
-      if (hash != null && claim(hash) instanceof Slot slot) {
+      if (hash != null && reserve(hash) instanceof Slot slot) {
         byte[] code = requireNonNull(state.get(key));
         // A failure is left for the block that needs the program, which tries again and reports it.
         CompletableFuture.runAsync(() -> slot.fill(() -> code).prepared(), workers);
@@ -96,7 +96,7 @@ public final class ProgramCache {
   }
 
   /** The program's slot, for the first to ask. */
-  private synchronized @Nullable Slot claim(Hash hash) {
+  private synchronized @Nullable Slot reserve(Hash hash) {
     Slot slot = slot(hash);
     if (capacity == 0 || slot.isCompiledAhead) {
       return null;

@@ -16,7 +16,7 @@ import kestrel.trie.State;
 import kestrel.trie.StateUpdate;
 import org.jspecify.annotations.Nullable;
 
-/** The parent's state under a block's writes so far (H2), with a journal for undoing them. */
+/** The parent's state under a block's writes so far (H2), with a log for undoing them. */
 public final class StorageOverlay implements Storage {
   private static final long SKIP_FUEL = 50_000;
 
@@ -46,7 +46,7 @@ public final class StorageOverlay implements Storage {
   private final Map<StorageKey, Cell> cells;
 
   private final WrittenKeys writtenKeys = new WrittenKeys();
-  private final List<Undo> journal = new ArrayList<>();
+  private final List<Undo> undoLog = new ArrayList<>();
 
   private @Nullable KnownKey expected;
   private @Nullable Cell expectedCell;
@@ -146,7 +146,7 @@ public final class StorageOverlay implements Storage {
 
   @Override
   public int mark() {
-    return journal.size();
+    return undoLog.size();
   }
 
   @Override
@@ -155,8 +155,8 @@ public final class StorageOverlay implements Storage {
       update = null;
       updatedMark = 0;
     }
-    while (journal.size() > mark) {
-      Undo undo = journal.removeLast();
+    while (undoLog.size() > mark) {
+      Undo undo = undoLog.removeLast();
       writtenKeys.assign(undo.cell, undo.written, undo.value);
     }
   }
@@ -168,7 +168,7 @@ public final class StorageOverlay implements Storage {
   private Changes.Builder writesSince(int mark) {
     Changes.Builder changes = Changes.builder();
     lists++;
-    for (Undo undo : journal.subList(mark, journal.size())) {
+    for (Undo undo : undoLog.subList(mark, undoLog.size())) {
       if (undo.cell.listedIn != lists) {
         undo.cell.listedIn = lists;
         changes.put(undo.cell.key, undo.cell.value);
@@ -236,7 +236,7 @@ public final class StorageOverlay implements Storage {
     if (!cell.written) {
       meter.charge(Tolls.ofWrite(pathOf(cell), () -> writtenKeys.mostSharedNibbles(cell.key)));
     }
-    journal.add(new Undo(cell, cell.written, cell.value));
+    undoLog.add(new Undo(cell, cell.written, cell.value));
     writtenKeys.assign(cell, true, value);
   }
 

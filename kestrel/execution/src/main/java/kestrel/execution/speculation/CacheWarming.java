@@ -6,8 +6,8 @@ import kestrel.execution.host.KnownKey;
 import kestrel.execution.speculation.CallRecording.Access;
 
 /**
- * Brings trials into this core's cache. A replay follows one reference at a time, and would wait
- * for memory at each. These loops take a level of all the trials at once, so their waits overlap.
+ * Brings speculations into this core's cache. A replay follows one reference at a time, and would wait
+ * for memory at each. These loops take a level of all the speculations at once, so their waits overlap.
  */
 final class CacheWarming {
   private static final int LINE_BYTES = 64;
@@ -15,14 +15,14 @@ final class CacheWarming {
   private CacheWarming() {}
 
   /** The caller must store the sum, or the JIT will drop the reads. */
-  static long read(List<SpeculatedTransaction> trials) {
+  static long read(List<SpeculatedTransaction> speculations) {
     long sum = 0;
-    List<CallRecording> calls = new ArrayList<>(2 * trials.size());
-    for (SpeculatedTransaction trial : trials) {
-      sum += trial.transaction().encodedLength();
-      if (trial.admit() != null && trial.dispatch() != null) {
-        calls.add(trial.admit());
-        calls.add(trial.dispatch());
+    List<CallRecording> calls = new ArrayList<>(2 * speculations.size());
+    for (SpeculatedTransaction speculation : speculations) {
+      sum += speculation.transaction().encodedLength();
+      if (speculation.admit() != null && speculation.dispatch() != null) {
+        calls.add(speculation.admit());
+        calls.add(speculation.dispatch());
       }
     }
     for (CallRecording call : calls) {

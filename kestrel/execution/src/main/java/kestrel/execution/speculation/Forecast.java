@@ -12,7 +12,7 @@ import kestrel.protocol.block.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work that has been done for a block's child before there is one: pooled transactions' trials,
+ * The work that has been done for a block's child before there is one: pooled transactions' speculations,
  * and the keys that they reached. It serves every child, built or imported. Any thread may use it.
  */
 final class Forecast {
@@ -21,20 +21,20 @@ final class Forecast {
 
   private final Header parent;
   private final Hash root;
-  private final int maxTrials;
+  private final int maxSpeculations;
   private final AtomicLong bytesLeft;
   private final Map<StorageKey, KnownKey> keys;
-  private final Map<StorageKey, byte[]> afterLastTrial;
-  private final Map<Hash, SpeculatedTransaction> trials;
+  private final Map<StorageKey, byte[]> afterLastSpeculation;
+  private final Map<Hash, SpeculatedTransaction> speculations;
 
   /** Its tables begin as large as the last one's grew. */
   Forecast(BlockContext context, long maxBytes, @Nullable Forecast last) {
     keys = new ConcurrentHashMap<>(last == null ? 0 : last.keys.size());
-    afterLastTrial = new ConcurrentHashMap<>(last == null ? 0 : last.afterLastTrial.size());
-    trials = new ConcurrentHashMap<>(last == null ? 0 : last.trials.size());
+    afterLastSpeculation = new ConcurrentHashMap<>(last == null ? 0 : last.afterLastSpeculation.size());
+    speculations = new ConcurrentHashMap<>(last == null ? 0 : last.speculations.size());
     parent = context.parent();
     root = context.state().root();
-    maxTrials = BLOCKS_WORTH * context.params().maxTransactions();
+    maxSpeculations = BLOCKS_WORTH * context.params().maxTransactions();
     bytesLeft = new AtomicLong(maxBytes);
   }
 
@@ -48,20 +48,20 @@ final class Forecast {
 
   /** For a context that it {@link #isFor}. */
   ReadCache cacheOf(BlockContext context) {
-    return new ReadCache(context.state(), maxTrials, keys, afterLastTrial);
+    return new ReadCache(context.state(), maxSpeculations, keys, afterLastSpeculation);
   }
 
   boolean hasRoom() {
-    return trials.size() < maxTrials && bytesLeft.get() > 0;
+    return speculations.size() < maxSpeculations && bytesLeft.get() > 0;
   }
 
-  @Nullable SpeculatedTransaction trialOf(Hash transaction) {
-    return trials.get(transaction);
+  @Nullable SpeculatedTransaction speculationOf(Hash transaction) {
+    return speculations.get(transaction);
   }
 
-  void keep(SpeculatedTransaction trial) {
-    if (!Objects.equals(trial, trials.put(trial.transaction().hash(), trial))) {
-      bytesLeft.addAndGet(-trial.heapBytes());
+  void keep(SpeculatedTransaction speculation) {
+    if (!Objects.equals(speculation, speculations.put(speculation.transaction().hash(), speculation))) {
+      bytesLeft.addAndGet(-speculation.heapBytes());
     }
   }
 }

@@ -13,7 +13,7 @@ import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * First trials of the blocks that wait behind the one being executed. Their parents have no state
+ * First speculations of the blocks that wait behind the one being executed. Their parents have no state
  * yet, so they run on an older one. That checks their signatures and fetches their rows, and most
  * recordings still hold when their block's turn comes.
  */
@@ -21,7 +21,7 @@ final class Lookahead {
   /** Nobody is waiting for these, so a group is as large as signatures gain from. */
   private static final int GROUP = 128;
 
-  record Begun(SpeculationPipeline trials, boolean isOnItsParent) {}
+  record Begun(SpeculationPipeline speculations, boolean isOnItsParent) {}
 
   private final ThreadPoolExecutor workers;
   private final BiFunction<BlockContext, Integer, Speculator> scouts;
@@ -37,9 +37,9 @@ final class Lookahead {
     return begun.remove(block.hash());
   }
 
-  /** Holds trials on the block's own parent, until its turn or until it is given up. */
-  synchronized void hold(Block block, SpeculationPipeline trials) {
-    begun.put(block.hash(), new Begun(trials, true));
+  /** Holds speculations on the block's own parent, until its turn or until it is given up. */
+  synchronized void hold(Block block, SpeculationPipeline speculations) {
+    begun.put(block.hash(), new Begun(speculations, true));
   }
 
   /** Begins on the chain that waits for a block, and gives up all others. */
@@ -53,19 +53,19 @@ final class Lookahead {
       begun.put(next.hash(), earlier != null ? earlier : new Begun(begin(guessed, next), false));
       parent = next.header();
     }
-    before.values().forEach(unwanted -> unwanted.trials.stop());
+    before.values().forEach(unwanted -> unwanted.speculations.stop());
   }
 
   private SpeculationPipeline begin(BlockContext guessed, Block block) {
     List<Transaction> all = block.body().transactions();
     Speculator scout = scouts.apply(guessed, all.size());
-    SpeculationPipeline trials =
+    SpeculationPipeline speculations =
         new SpeculationPipeline(
             all,
             GROUP,
             group -> scout.explore(group.stream().map(SpeculatedTransaction::untried).toList()));
-    int groups = trials.groupsIn(guessed.params().maxTransactions());
-    trials.start(workers, Math.min(workers.getMaximumPoolSize(), groups), groups);
-    return trials;
+    int groups = speculations.groupsIn(guessed.params().maxTransactions());
+    speculations.start(workers, Math.min(workers.getMaximumPoolSize(), groups), groups);
+    return speculations;
   }
 }

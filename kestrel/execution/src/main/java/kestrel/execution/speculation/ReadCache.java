@@ -33,11 +33,11 @@ final class ReadCache implements State {
   private final Map<StorageKey, KnownKey> keys;
 
   /**
-   * What the latest trial left at each key that its admit wrote, as at its sender's account. The
-   * next trial's admit reads that, or a sender's later nonces would all be refused. No method of
+   * What the latest speculation left at each key that its admit wrote, as at its sender's account. The
+   * next speculation's admit reads that, or a sender's later nonces would all be refused. No method of
    * {@link State} shows it.
    */
-  private final Map<StorageKey, byte[]> afterLastTrial;
+  private final Map<StorageKey, byte[]> afterLastSpeculation;
 
   ReadCache(State state, int transactions) {
     this(
@@ -52,12 +52,12 @@ final class ReadCache implements State {
       State state,
       int transactions,
       Map<StorageKey, KnownKey> keys,
-      Map<StorageKey, byte[]> afterLastTrial) {
+      Map<StorageKey, byte[]> afterLastSpeculation) {
     this.state = state;
     this.root = state.root();
     this.maxKeys = Math.max(LEAST_ROOM, KEYS_PER_TRANSACTION * transactions);
     this.keys = keys;
-    this.afterLastTrial = afterLastTrial;
+    this.afterLastSpeculation = afterLastSpeculation;
   }
 
   @Override
@@ -102,12 +102,12 @@ final class ReadCache implements State {
   }
 
   byte @Nullable [] likelyValueOf(KnownKey known) {
-    return afterLastTrial.get(known.key()) instanceof byte[] left ? left : known.value();
+    return afterLastSpeculation.get(known.key()) instanceof byte[] left ? left : known.value();
   }
 
-  void trialLeft(StorageKey key, byte[] value) {
-    if (value.length <= MAX_VALUE_BYTES && afterLastTrial.size() < maxKeys) {
-      afterLastTrial.put(key, value);
+  void speculationLeft(StorageKey key, byte[] value) {
+    if (value.length <= MAX_VALUE_BYTES && afterLastSpeculation.size() < maxKeys) {
+      afterLastSpeculation.put(key, value);
     }
   }
 

@@ -33,10 +33,10 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   private final Explorer explorer;
   private final int groupSize;
 
-  /** A group whose trials failed has none. */
+  /** A group whose speculations failed has none. */
   private final List<CompletableFuture<List<SpeculatedTransaction>>> groups = new ArrayList<>();
 
-  private final AtomicInteger unclaimed = new AtomicInteger();
+  private final AtomicInteger untaken = new AtomicInteger();
   private int handedOut;
 
   @SuppressWarnings("UnusedVariable") // Storing it is what keeps the reads.
@@ -75,11 +75,11 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     return new SpeculationPipeline(
         transactions,
         groupSizeFor(transactions),
-        (from, until) -> again.apply(IntStream.range(from, until).mapToObj(this::trial).toList()));
+        (from, until) -> again.apply(IntStream.range(from, until).mapToObj(this::speculation).toList()));
   }
 
   boolean isAllBegun() {
-    return unclaimed.get() == groups.size();
+    return untaken.get() == groups.size();
   }
 
   int groupsIn(int count) {
@@ -91,12 +91,12 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
    * thread is slow, so they wake one another, and only while there is work.
    */
   void start(Executor workers, int threads, int wanted) {
-    if (threads > 0 && unclaimed.get() < wanted) {
+    if (threads > 0 && untaken.get() < wanted) {
       workers.execute(() -> {
         start(workers, threads / 2, wanted);
         start(workers, (threads - 1) / 2, wanted);
-        for (int group; (group = unclaimed.get()) < wanted; ) {
-          tryIfUnclaimed(group);
+        for (int group; (group = untaken.get()) < wanted; ) {
+          tryIfUntaken(group);
         }
       });
     }
@@ -113,13 +113,13 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     int index = handedOut++;
     int group = index / groupSize;
     if (index % groupSize == 0) {
-      tryIfUnclaimed(group);
+      tryIfUntaken(group);
       warmed += CacheWarming.read(groups.get(group).join());
     }
-    return trial(index);
+    return speculation(index);
   }
 
-  private SpeculatedTransaction trial(int index) {
+  private SpeculatedTransaction speculation(int index) {
     List<SpeculatedTransaction> tried = groups.get(index / groupSize).join();
     return tried.isEmpty()
         ? SpeculatedTransaction.untried(transactions.get(index))
@@ -136,12 +136,12 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
   /** Groups that are under way go on. */
   void stop() {
     groups
-        .subList(unclaimed.getAndSet(groups.size()), groups.size())
+        .subList(untaken.getAndSet(groups.size()), groups.size())
         .forEach(group -> group.complete(List.of()));
   }
 
-  private void tryIfUnclaimed(int group) {
-    if (!unclaimed.compareAndSet(group, group + 1)) {
+  private void tryIfUntaken(int group) {
+    if (!untaken.compareAndSet(group, group + 1)) {
       return;
     }
     int from = group * groupSize;
@@ -149,7 +149,7 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     try {
       groups.get(group).complete(explorer.explore(from, until));
     } catch (RuntimeException e) {
-      // A trial may go where the block does not. If the fault is real, the real run meets it.
+      // A speculation may go where the block does not. If the fault is real, the real run meets it.
       Setback.SPECULATION.note(e);
     } finally {
       groups.get(group).complete(List.of());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends out a {@link Speculator} as transactions are pooled and as the head moves, and keeps their
- * trials in a {@link Forecast}. Sends out more ahead of each block's real run.
+ * speculations in a {@link Forecast}. Sends out more ahead of each block's real run.
  */
 public final class SpeculationPool {
   /** Enough for dozens of keys. A dispatch that needs more is left to the real run. */
@@ -42,10 +42,10 @@ public final class SpeculationPool {
   /** Looking ahead walks each key twice, and fewer cores are nearly full without it. */
   private static final int MANY_CORES = 6;
 
-  /** Waking one costs more than a few trials, and may take the core of the block's own thread. */
+  /** Waking one costs more than a few speculations, and may take the core of the block's own thread. */
   private static final int UNTRIED_PER_WORKER = 16;
 
-  /** Where all have been tried, workers only bring the trials from memory into the shared cache. */
+  /** Where all have been tried, workers only bring the speculations from memory into the shared cache. */
   private static final int FETCHED_PER_WORKER = 256;
 
   private static final int MAX_FETCHING = 2;
@@ -132,7 +132,7 @@ public final class SpeculationPool {
     latest.updateAndGet(held -> held != null && held.isFor(head) ? held : null);
   }
 
-  /** Tries each that has no trial yet, until there is no more room or the head moves. */
+  /** Tries each that has no speculation yet, until there is no more room or the head moves. */
   public void tryPooled(Speculator scout, List<Transaction> transactions) {
     for (int from = 0; from < transactions.size(); from += SpeculationPipeline.MAX_GROUP) {
       Forecast forecast = forecastFor(scout.context());
@@ -143,7 +143,7 @@ public final class SpeculationPool {
           transactions
               .subList(from, Math.min(from + SpeculationPipeline.MAX_GROUP, transactions.size()))
               .stream()
-              .filter(each -> forecast.trialOf(each.hash()) == null)
+              .filter(each -> forecast.speculationOf(each.hash()) == null)
               .map(SpeculatedTransaction::untried)
               .toList();
       scout.explore(untried).forEach(forecast::keep);
@@ -178,12 +178,12 @@ public final class SpeculationPool {
       return aheadOfImporting(scout, block.body().transactions());
     }
     if (begun.isOnItsParent()) {
-      return begun.trials();
+      return begun.speculations();
     }
-    // A few threads keep second trials ahead of the block's own, and more would take its core.
+    // A few threads keep second speculations ahead of the block's own, and more would take its core.
     int threads =
-        begun.trials().isAllBegun() ? Math.max(2, cores / 4) : workers.getMaximumPoolSize();
-    return started(scout, begun.trials().then(scout::exploreAgain), threads);
+        begun.speculations().isAllBegun() ? Math.max(2, cores / 4) : workers.getMaximumPoolSize();
+    return started(scout, begun.speculations().then(scout::exploreAgain), threads);
   }
 
   /** Whether some cores are idle even while blocks wait. */
@@ -218,8 +218,8 @@ public final class SpeculationPool {
     int wanted = Math.min(transactions.size() / FETCHED_PER_WORKER, MAX_FETCHING);
     for (int i = 0; i < transactions.size(); i += UNTRIED_PER_WORKER) {
       if (forecast == null
-          || !(forecast.trialOf(transactions.get(i).hash()) instanceof SpeculatedTransaction trial)
-          || !trial.isComplete()) {
+          || !(forecast.speculationOf(transactions.get(i).hash()) instanceof SpeculatedTransaction speculation)
+          || !speculation.isComplete()) {
         wanted++;
       }
     }
@@ -247,20 +247,20 @@ public final class SpeculationPool {
         : forecast.cacheOf(context);
   }
 
-  /** New trials are kept too. Tried a second time, they would find their nonces used. */
+  /** New speculations are kept too. Tried a second time, they would find their nonces used. */
   private List<SpeculatedTransaction> explore(Speculator scout, List<Transaction> group) {
     Forecast forecast = forecastFor(scout.context());
     if (forecast == null) {
       return scout.explore(recall(group, _ -> null));
     }
-    List<SpeculatedTransaction> earlier = recall(group, forecast::trialOf);
-    List<SpeculatedTransaction> trials = scout.explore(earlier);
-    for (int i = 0; i < trials.size(); i++) {
+    List<SpeculatedTransaction> earlier = recall(group, forecast::speculationOf);
+    List<SpeculatedTransaction> speculations = scout.explore(earlier);
+    for (int i = 0; i < speculations.size(); i++) {
       if (!earlier.get(i).isComplete() && forecast.hasRoom()) {
-        forecast.keep(trials.get(i));
+        forecast.keep(speculations.get(i));
       }
     }
-    return trials;
+    return speculations;
   }
 
   private static List<SpeculatedTransaction> recall(

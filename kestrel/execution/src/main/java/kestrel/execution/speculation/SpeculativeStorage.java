@@ -12,7 +12,7 @@ import kestrel.sandbox.Abort;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Storage for one transaction's trial, which notes every access. It does not wait for a value that
+ * Storage for one transaction's speculation, which notes every access. It does not wait for a value that
  * is on the disk, but guesses it, so that the call goes on to name its other keys, and leaves the
  * lookup for its caller. It charges no toll and no skip, which a replay adds.
  */
@@ -33,7 +33,7 @@ final class SpeculativeStorage implements Storage {
   private int admitted;
 
   /**
-   * @param soFar the block's writes, for a trial on the block's own thread. They are only read.
+   * @param soFar the block's writes, for a speculation on the block's own thread. They are only read.
    */
   SpeculativeStorage(
       ReadCache state, @Nullable StorageOverlay soFar, List<ReadCache.Unfinished> unfinished) {
@@ -52,14 +52,14 @@ final class SpeculativeStorage implements Storage {
     admitted = accesses.size();
   }
 
-  /** Leaves what is now at the keys that admit wrote for the sender's next trial. */
+  /** Leaves what is now at the keys that admit wrote for the sender's next speculation. */
   void passOn() {
     for (Access access : accesses.subList(0, admitted)) {
       if (access.kind() == Kind.WRITE
           && lastAccess(access.key()) instanceof Access last
           && last.known() != null
           && last.value() != null) {
-        state.trialLeft(last.known().key(), last.value());
+        state.speculationLeft(last.known().key(), last.value());
       }
     }
   }

@@ -132,8 +132,8 @@ class CallRecordingTest {
             SignatureCache.UNCACHED,
             0,
             Scribe.FUEL_LIMIT);
-    List<SpeculatedTransaction> trials =
+    List<SpeculatedTransaction> speculations =
         scout.explore(List.of(SpeculatedTransaction.untried(Scribe.transaction(0))));
-    return requireNonNull(trials.getFirst().dispatch());
+    return requireNonNull(speculations.getFirst().dispatch());
   }
 }

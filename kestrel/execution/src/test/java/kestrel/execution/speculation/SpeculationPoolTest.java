@@ -32,23 +32,23 @@ class SpeculationPoolTest {
           1 << 20);
 
   @Test
-  void aPooledTrialServesEveryChildOfItsHeadAndNoOtherBlock() {
+  void aPooledSpeculationServesEveryChildOfItsHeadAndNoOtherBlock() {
     BlockContext head = contextWith(new byte[1]);
     scouts.moveHead(head);
     scouts.tryPooled(scouts.forPool(head), POOLED);
-    SpeculatedTransaction trial = trialIn(head);
+    SpeculatedTransaction speculation = speculationIn(head);
 
     BlockContext rival = contextWith(new byte[2]);
     scouts.noteHead(rival);
-    assertThat(requireNonNull(trialIn(rival).dispatch()).accesses().getFirst().value()).hasSize(2);
-    assertThat(trialIn(head)).isSameAs(trial);
+    assertThat(requireNonNull(speculationIn(rival).dispatch()).accesses().getFirst().value()).hasSize(2);
+    assertThat(speculationIn(head)).isSameAs(speculation);
 
     scouts.moveHead(rival);
-    assertThat(trialIn(head)).isNotSameAs(trial);
+    assertThat(speculationIn(head)).isNotSameAs(speculation);
   }
 
   @Test
-  void aSendersLaterNoncesAreAdmittedInTheirTrials() {
+  void aSendersLaterNoncesAreAdmittedInTheirSpeculations() {
     byte[] sender = new byte[Key.BYTES];
     BlockContext head =
         contextOf(NonceProgram.program(), new KeyValue(sender, new byte[Long.BYTES]));
@@ -61,12 +61,12 @@ class SpeculationPoolTest {
       assertThat(ahead)
           .toIterable()
           .hasSize(3)
-          .allMatch(trial -> requireNonNull(trial.admit()).result().output()[0] == 0);
+          .allMatch(speculation -> requireNonNull(speculation.admit()).result().output()[0] == 0);
     }
     assertThat(scout.state().get(sender)).containsOnly(0);
   }
 
-  private SpeculatedTransaction trialIn(BlockContext context) {
+  private SpeculatedTransaction speculationIn(BlockContext context) {
     try (var ahead = scouts.aheadOfImporting(scouts.forBlock(context, 1), POOLED)) {
       return ahead.next();
     }

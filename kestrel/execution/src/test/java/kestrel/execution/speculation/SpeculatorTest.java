@@ -35,11 +35,11 @@ class SpeculatorTest {
 
   @Test
   void aGroupAsksTheDiskForItsKeysTogetherAndRecordsTheTrueValues() {
-    List<SpeculatedTransaction> trials = explore(5);
+    List<SpeculatedTransaction> speculations = explore(5);
     assertThat(parent.batchSizes).containsExactly(5 * 3);
-    assertThat(trials)
-        .allSatisfy(trial ->
-            assertThat(requireNonNull(trial.dispatch()).accesses().getFirst().value()).hasSize(40));
+    assertThat(speculations)
+        .allSatisfy(speculation ->
+            assertThat(requireNonNull(speculation.dispatch()).accesses().getFirst().value()).hasSize(40));
   }
 
   /** With ample fuel the call is first tried again, and with little it is simply run. */

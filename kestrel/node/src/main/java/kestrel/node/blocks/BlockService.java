@@ -53,7 +53,7 @@ import org.slf4j.LoggerFactory;
 /** Executes and builds blocks, each on its own thread, so that a backlog never delays a duty. */
 public final class BlockService {
   private static final Logger log = LoggerFactory.getLogger(BlockService.class);
-  private static final int REHEARSALS = 8;
+  private static final int WARM_UP_BLOCKS = 8;
 
   private final Store store;
   private final BlockImporter importer;
@@ -109,7 +109,7 @@ public final class BlockService {
     this.disk = threads.executor(NodeThread.DISK);
     this.headStart =
         new HeadStart(chain, pool, signer, clock, threads, () -> ordersWaiting.get() > 0);
-    threads.executor(NodeThread.REHEARSE).execute(this::rehearse);
+    threads.executor(NodeThread.WARM_UP).execute(this::warmUp);
   }
 
   public void forget(List<BlockId> dropped) {
@@ -177,18 +177,18 @@ public final class BlockService {
 
   /**
    * Spends the wait for peers on the last blocks again, so that the first new one meets a warm JIT.
-   * Each block that it has missed will do that as well, and a rehearsal would only delay it.
+   * Each block that it has missed will do that as well, and a warm-up would only delay it.
    */
-  private void rehearse() {
+  private void warmUp() {
     Block block = blocks.block(store.finalized().hash());
     long missed = store.genesis().params().slotAt(clock.wallMillis()) - store.finalized().slot();
-    for (long i = Math.max(0, missed); i < REHEARSALS && !working && block != null; i++) {
+    for (long i = Math.max(0, missed); i < WARM_UP_BLOCKS && !working && block != null; i++) {
       Hash parent = block.header().parentHash();
       if (block.body().size() == 0 || !store.hasState(parent)) {
         return;
       }
       try {
-        importer.rehearse(block, blocks.authorOf(block.header()));
+        importer.warmUp(block, blocks.authorOf(block.header()));
       } catch (StateGone gone) {
         Setback.STATE_GONE.note(gone);
         return;

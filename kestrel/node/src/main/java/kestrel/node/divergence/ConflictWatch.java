@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Looks for proof that validators have finalized two chains (D4). Consensus cannot: it knows
  * neither the blocks below F nor the earlier sets, and asks nothing of a peer that is not ahead.
  *
- * <p>The consensus thread only collects what peers claim and show. Once a slot, another thread
+ * <p>The consensus thread only collects what peers say and show. Once a slot, another thread
  * compares a bounded amount of that with the store, so no peer can make it expensive.
  */
 public final class ConflictWatch {
@@ -44,11 +44,11 @@ public final class ConflictWatch {
   private static final long MAX_SHOWN_BYTES = 4 << 20;
 
   /** What a peer's Status says is final, and how many sets back its chain is next asked for. */
-  private static final class Claim {
+  private static final class Stance {
     volatile Status status;
     int setsBack;
 
-    Claim(Status status) {
+    Stance(Status status) {
       this.status = status;
     }
   }
@@ -57,7 +57,7 @@ public final class ConflictWatch {
   private final Executor thread;
   private final Consumer<Event> events;
   private final Consumer<ValidJustification> found;
-  private final Map<PeerId, Claim> claims = new HashMap<>();
+  private final Map<PeerId, Stance> stances = new HashMap<>();
   private final Map<PeerId, List<Justification>> shown = new HashMap<>();
 
   /** Valid justifications from above F, which may yet end up on the other side of it. */
@@ -78,7 +78,7 @@ public final class ConflictWatch {
   public void handled(Event event, ConsensusView consensus, long nowMillis) {
     switch (event) {
       case Event.Received received -> collect(received.peer(), received.message(), consensus);
-      case Event.Disconnected end -> claims.remove(end.peer());
+      case Event.Disconnected end -> stances.remove(end.peer());
       case Event.Checked checked when checked.justification() != null -> {
         if (ahead.size() == MAX_HELD) {
           ahead.removeLast();
@@ -100,7 +100,7 @@ public final class ConflictWatch {
 
   private void collect(PeerId peer, Message message, ConsensusView consensus) {
     switch (message) {
-      case Status status -> claims.computeIfAbsent(peer, _ -> new Claim(status)).status = status;
+      case Status status -> stances.computeIfAbsent(peer, _ -> new Stance(status)).status = status;
       case Justifications answer ->
           hold(peer, answer.items().stream().map(Justifications.Item::justification), consensus);
       case Blocks answer ->
@@ -110,9 +110,9 @@ public final class ConflictWatch {
   }
 
   private void hold(PeerId peer, Stream<@Nullable Justification> all, ConsensusView consensus) {
-    Claim claim = claims.get(peer);
+    Stance stance = stances.get(peer);
     boolean isOfEarlierSet =
-        claim != null && claim.status.position().setId() < consensus.checkpoint().setId();
+        stance != null && stance.status.position().setId() < consensus.checkpoint().setId();
     List<Justification> doubtful = new ArrayList<>();
     long bytes = 0;
     for (Justification each : all.filter(Objects::nonNull).map(Objects::requireNonNull).toList()) {
@@ -158,12 +158,12 @@ public final class ConflictWatch {
       work.add(() -> examineFirstOffChain(justifications, dead, finalized));
     }
     shown.clear();
-    claims.forEach((peer, claim) -> {
-      Status status = claim.status;
+    stances.forEach((peer, stance) -> {
+      Status status = stance.status;
       boolean isDead = isDead(status.finalized(), consensus);
       work.add(() -> {
         if (isOffChain(status.finalized(), isDead, status.position().setId(), finalized)) {
-          askForProof(peer, claim, Math.min(status.position().setId(), finalized.setId()));
+          askForProof(peer, stance, Math.min(status.position().setId(), finalized.setId()));
         }
       });
     });
@@ -184,9 +184,9 @@ public final class ConflictWatch {
   }
 
   /** Only the last set that both chains share can prove it, so each request starts further back. */
-  private void askForProof(PeerId peer, Claim claim, long latestSetId) {
-    events.accept(new Event.Doubted(peer, Math.max(firstSetId(), latestSetId - claim.setsBack)));
-    claim.setsBack = claim.setsBack < MAX_SETS_BACK ? 2 * claim.setsBack + 1 : 0;
+  private void askForProof(PeerId peer, Stance stance, long latestSetId) {
+    events.accept(new Event.Doubted(peer, Math.max(firstSetId(), latestSetId - stance.setsBack)));
+    stance.setsBack = stance.setsBack < MAX_SETS_BACK ? 2 * stance.setsBack + 1 : 0;
   }
 
   private void examineFirstOffChain(

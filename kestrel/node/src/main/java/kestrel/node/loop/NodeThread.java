@@ -34,7 +34,7 @@ public enum NodeThread {
   /** Validates peers' transactions, and gives their copies back. */
   ADMIT(Priority.SERVICE, Size.perTwoCores(1, 8), Wait.DISK, Wait.PROGRAM, Wait.POOL),
   /** Saves clients' transactions and the list of their keepers, and then lets their answers go. */
-  JOURNAL(Priority.SERVICE, 1, Wait.DISK, Wait.POOL),
+  SAVER(Priority.SERVICE, 1, Wait.DISK, Wait.POOL),
   /** Lets clients' answers go once a peer keeps their transactions too, or it is too late. */
   COPIES(Priority.SERVICE, 1, Wait.POOL),
   /** Tells RPC subscribers of new heads and changed values. */
@@ -56,7 +56,7 @@ public enum NodeThread {
   /** Answers peers' requests for state and witnesses, which are slow. */
   SERVE_STATE(Priority.BACKGROUND, Size.perTwoCores(1, 4), Wait.DISK, Wait.PROGRAM),
   /** Executes the last blocks again at start, to warm the JIT. */
-  REHEARSE(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM),
+  WARM_UP(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM),
   /** Runs a pair's trials (G7). */
   TRIALS(Priority.BACKGROUND, 1, Wait.DISK, Wait.PROGRAM, Wait.POOL),
   /** Writes the report of what a pair disagrees on. */

@@ -52,7 +52,7 @@ public final class CopyService implements Copies {
   private volatile boolean isSufficient;
   private volatile boolean hasCandidate;
 
-  /** The pool must have restored its journal. */
+  /** The pool must have restored its accepted file. */
   public CopyService(
       CopyNeeds needs,
       KeeperList list,
@@ -117,7 +117,7 @@ public final class CopyService implements Copies {
         CompletableFuture<?> saved =
             transactions.restore(
                 page.transactions().stream()
-                    .map(page.isHearsay() ? SavedTransaction::hearsay : SavedTransaction::unclaimed)
+                    .map(page.isHearsay() ? SavedTransaction::hearsay : SavedTransaction::unnamed)
                     .toList());
         pagesSaved = CompletableFuture.allOf(pagesSaved, saved);
         holdClientsUntil(saved);
@@ -162,9 +162,9 @@ public final class CopyService implements Copies {
     return needs.await(transaction.hash(), address, saved, settled);
   }
 
-  /** The list follows the journal's next write, so no stamp is ever ahead of what it stands for. */
+  /** The list follows the accepted file's next write, so no stamp is ever ahead of what it stands for. */
   private CompletableFuture<Boolean> note(List<ListedKeeper> keepers) {
-    return transactions.journal().saveAndNote(() -> list.draft(keepers));
+    return transactions.saver().saveAndNote(() -> list.draft(keepers));
   }
 
   private void holdClientsUntil(CompletableFuture<?> done) {

@@ -60,7 +60,7 @@ public record ExportedNames(List<Key> keepers, Map<Hash, List<CopyName>> byTrans
 
   SavedTransaction addTo(SavedTransaction saved) {
     List<CopyName> names = byTransaction.getOrDefault(saved.transaction().hash(), List.of());
-    return JournalFormat.combine(
+    return AcceptedFormat.combine(
         saved, new SavedTransaction(saved.transaction(), null, 0, 0, names));
   }
 

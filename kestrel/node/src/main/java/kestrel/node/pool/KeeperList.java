@@ -31,14 +31,14 @@ import org.slf4j.event.Level;
 
 /**
  * The file, outside the data folder, that names the peers which keep this node's copies (R5.4).
- * Each version of it has a new stamp, which is first saved in the journal. So data that lacks the
+ * Each version of it has a new stamp, which is first saved in the accepted file. So data that lacks the
  * list's stamp is old.
  */
 public final class KeeperList {
   /**
    * A version that is yet to be written.
    *
-   * @param stamps the journal must hold these first
+   * @param stamps the accepted file must hold these first
    * @param write says whether the list is now durable
    */
   record Draft(List<Long> stamps, BooleanSupplier write) {}
@@ -149,7 +149,7 @@ public final class KeeperList {
     return isUpToDate;
   }
 
-  /** Call on the journal's thread. */
+  /** Call on the saver's thread. */
   Draft draft(List<ListedKeeper> keepers) {
     List<ListedKeeper> past =
         known.stream().filter(each -> !keepers.contains(each)).limit(PAST_KEEPERS).toList();
@@ -223,7 +223,7 @@ public final class KeeperList {
         return;
       }
       Path folder = Path.of(other.data());
-      boolean isGone = !JournalFile.isIn(Config.transactionsFolderIn(folder));
+      boolean isGone = !AcceptedFile.isIn(Config.transactionsFolderIn(folder));
       boolean isHere = !isGone && Files.exists(data) && Files.isSameFile(folder, data);
       boolean hasName = other.name().equals(name);
       if (isGone || isHere || hasName) {

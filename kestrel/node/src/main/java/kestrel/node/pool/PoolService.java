@@ -62,7 +62,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   private static final long NEWS_GAP_MILLIS = 6;
 
   /** What comes this shortly before its block is left to the block's own workers. */
-  private static final long TRIAL_GAP_MILLIS = 10;
+  private static final long SPECULATION_GAP_MILLIS = 10;
 
   private final TransactionPool pool;
   private final AcceptedTransactions accepted;
@@ -70,11 +70,11 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   private final LongSupplier wallSlot;
   private final long slotsInUnit;
   private final PoolMaintainer maintainer;
-  private final TransactionJournal journal;
+  private final AcceptedSaver saver;
   private final NonceIndex nonces;
   private final Resubmitter resubmitter;
   private final Runnable checkSoon;
-  private final AtomicBoolean isTrialDue = new AtomicBoolean();
+  private final AtomicBoolean isSpeculationDue = new AtomicBoolean();
   private final Runnable trySoon;
   private final Activity activity;
   private final CopyNeeds copyNeeds;
@@ -104,7 +104,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
       Blockchain chain,
       Substitutes substitutes,
       PoolLimits limits,
-      Disk journalDisk,
+      Disk acceptedDisk,
       RecentBlocks recent,
       Threads threads,
       Clock clock,
@@ -136,13 +136,13 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
             chain, pool, limits, threads.executor(NodeThread.POOL_LOAD), recent::keep);
     this.trySoon =
         new PacedTrigger(
-            threads, NodeThread.POOL_CHECK, clock, TRIAL_GAP_MILLIS, maintainer::tryAhead);
-    this.journal = new TransactionJournal(journalDisk, accepted, threads, clock);
+            threads, NodeThread.POOL_CHECK, clock, SPECULATION_GAP_MILLIS, maintainer::tryAhead);
+    this.saver = new AcceptedSaver(acceptedDisk, accepted, threads, clock);
     this.nonces = new NonceIndex(chain, substitutes);
     this.resubmitter =
         new Resubmitter(
             accepted,
-            (claim, at) -> nonces.find(claim.sender(), claim.nonce(), at),
+            (senderNonce, at) -> nonces.find(senderNonce.sender(), senderNonce.nonce(), at),
             maintainer.routineCalls());
     // A check may make thousands of calls, which is too many for every head of a short slot.
     this.checkSoon =
@@ -175,8 +175,8 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     return !head.equals(firstHead) && head.slot() >= wallSlot.getAsLong() - slotsInUnit;
   }
 
-  public TransactionJournal journal() {
-    return journal;
+  public AcceptedSaver saver() {
+    return saver;
   }
 
   /** Runs a task once a wallet has had time to hear of a finalized rival (R2.1). */
@@ -199,7 +199,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     admitting.execute(() -> {
       accepted.restore(transactions);
       saveChanges();
-      journal.whenSafe().thenRun(() -> saved.complete(true));
+      saver.whenSafe().thenRun(() -> saved.complete(true));
       checkSoon.run();
     });
     return saved;
@@ -245,7 +245,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
       }
       events.accept(new Event.CopiesJudged(copies.peer(), refused));
       if (!taken.isEmpty()) {
-        journal
+        saver
             .whenSafe()
             .thenRun(() -> events.accept(new Event.CopiesSaved(copies.peer(), taken)));
       }
@@ -259,7 +259,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
       isReportDue.set(true);
     }
     if (transaction.isReady()) {
-      isTrialDue.set(true);
+      isSpeculationDue.set(true);
     }
   }
 
@@ -275,7 +275,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     if (isReportDue.getAndSet(false)) {
       reportSoon.run();
     }
-    if (isTrialDue.getAndSet(false)) {
+    if (isSpeculationDue.getAndSet(false)) {
       trySoon.run();
     }
   }
@@ -326,7 +326,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
 
   private void saveChanges() {
     if (accepted.hasUnsaved()) {
-      journal.save();
+      saver.save();
     }
   }
 

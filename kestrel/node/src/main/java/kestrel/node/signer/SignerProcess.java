@@ -165,7 +165,7 @@ public final class SignerProcess {
       rules.noteLaunch();
       status = rules.status();
     } else {
-      launch.claim(signer.logs().stream().map(SigningLog::key).toList(), config.data());
+      launch.take(signer.logs().stream().map(SigningLog::key).toList(), config.data());
     }
   }
 

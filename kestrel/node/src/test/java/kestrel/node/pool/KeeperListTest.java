@@ -52,14 +52,14 @@ class KeeperListTest {
   void butNotThatOfANeighbourOrOfAnotherChain() throws IOException {
     assertThat(new KeeperList(mirror, Hash.ZERO, second, NAME, List.of(), List.of()).toAwait())
         .isEmpty();
-    makeJournal(first);
+    makeAcceptedFile(first);
     Files.createDirectory(second);
     assertThat(open(second, OTHER_NAME, List.of()).toAwait()).isEmpty();
   }
 
   @Test
   void aFolderFindsItsListThroughALinkOrByItsName() throws IOException {
-    makeJournal(first);
+    makeAcceptedFile(first);
     assertThat(open(second, NAME, List.of(7L)).toAwait()).containsExactly(KEEPER);
     Files.createSymbolicLink(second, first);
     assertThat(open(second, OTHER_NAME, List.of()).toAwait()).containsExactly(KEEPER);
@@ -120,7 +120,7 @@ class KeeperListTest {
 
   private List<ListedKeeper> awaitedAfterANeighboursRecall() throws IOException {
     KeeperList neighbour = open(second, OTHER_NAME, List.of());
-    makeJournal(second);
+    makeAcceptedFile(second);
     assertThat(neighbour.draft(List.of()).write().getAsBoolean()).isTrue();
     return open(second.resolveSibling("third"), CopyName.of("third"), List.of()).toAwait();
   }
@@ -129,7 +129,7 @@ class KeeperListTest {
     return new KeeperList(mirror, GENESIS, data, name, List.of(), stampsInData);
   }
 
-  private static void makeJournal(Path data) throws IOException {
+  private static void makeAcceptedFile(Path data) throws IOException {
     Files.createFile(Files.createDirectories(Config.transactionsFolderIn(data)).resolve("journal"));
   }
 }

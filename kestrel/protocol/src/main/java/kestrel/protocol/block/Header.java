@@ -148,7 +148,7 @@ public final class Header implements Encodable {
     return new BlockId(hash, number());
   }
 
-  /** As this header claims. Genesis gives itself a parent numbered 0. */
+  /** As this header says. Genesis gives itself a parent numbered 0. */
   public BlockId parentId() {
     return new BlockId(parentHash(), Math.max(number() - 1, 0));
   }

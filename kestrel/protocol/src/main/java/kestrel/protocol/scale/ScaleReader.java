@@ -188,7 +188,7 @@ public final class ScaleReader {
     if (spareListItems < 0) {
       throw new DecodeException("the lists have too many items in all");
     }
-    // The count is only a claim until the items have been read.
+    // The count is only an assertion until the items have been read.
     List<T> items = new ArrayList<>(Math.min(count, 4096));
     for (int i = 0; i < count; i++) {
       items.add(read.apply(this));

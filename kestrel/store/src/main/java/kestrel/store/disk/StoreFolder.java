@@ -44,7 +44,7 @@ public record StoreFolder(Path path) {
   }
 
   /** Makes the folder a store's if it is new or empty, and refuses anyone else's. */
-  public void claim() {
+  public void markAsStore() {
     try {
       Files.createDirectories(path);
       if (Files.exists(marker()) && Files.size(marker()) > 0) {

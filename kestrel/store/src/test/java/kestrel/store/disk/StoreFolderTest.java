@@ -13,7 +13,7 @@ class StoreFolderTest {
   @Test
   void aStoreThatIsHalfDeletedCanBeDeletedAgain(@TempDir Path path) throws IOException {
     StoreFolder folder = new StoreFolder(path);
-    folder.claim();
+    folder.markAsStore();
     Files.delete(folder.chain());
 
     folder.delete();
@@ -27,7 +27,7 @@ class StoreFolderTest {
     StoreFolder folder = new StoreFolder(Files.createDirectory(above.resolve("store")));
     Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("--x------"));
     try {
-      folder.claim();
+      folder.markAsStore();
     } finally {
       Files.setPosixFilePermissions(above, PosixFilePermissions.fromString("rwx------"));
     }

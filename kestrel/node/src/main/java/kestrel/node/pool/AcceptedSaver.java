@@ -11,7 +11,7 @@ import kestrel.node.loop.Clock;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.LocalFault;
-import kestrel.rpc.Journal;
+import kestrel.rpc.Safekeeping;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Gossip and authoring never wait for it: only the answer to the client does.
  */
-public final class TransactionJournal implements Journal {
+public final class AcceptedSaver implements Safekeeping {
   /** The file is written anew once it is this much over twice the length of what is still kept. */
   private static final long SLACK_BYTES = 256 << 10;
 
@@ -39,7 +39,7 @@ public final class TransactionJournal implements Journal {
   private record Batch(
       CompletableFuture<Boolean> synced, @Nullable Supplier<KeeperList.Draft> note) {}
 
-  private final JournalFile file;
+  private final AcceptedFile file;
   private final AcceptedTransactions accepted;
   private final Threads threads;
   private final Clock clock;
@@ -51,7 +51,7 @@ public final class TransactionJournal implements Journal {
   private boolean isBusy;
 
   /**
-   * Of the file's transactions, for the journal's thread. At first it is too long, since the file
+   * Of the file's transactions, for the saver's thread. At first it is too long, since the file
    * may be damaged, or of an older format.
    */
   private long writtenBytes = Long.MAX_VALUE / 2;
@@ -59,13 +59,13 @@ public final class TransactionJournal implements Journal {
   private volatile List<Long> stamps;
 
   /** Gives the pool what the file holds. Much of that is final by now, as the pool will find. */
-  public TransactionJournal(
+  public AcceptedSaver(
       Disk disk, AcceptedTransactions accepted, Threads threads, Clock clock) {
-    this.file = new JournalFile(disk);
+    this.file = new AcceptedFile(disk);
     this.accepted = accepted;
     this.threads = threads;
     this.clock = clock;
-    JournalFile.Contents contents = file.read();
+    AcceptedFile.Contents contents = file.read();
     this.stamps = contents.stamps();
     accepted.restore(contents.kept());
     if (accepted.bytes() > 0) {
@@ -82,7 +82,7 @@ public final class TransactionJournal implements Journal {
     }
     if (!isBusy) {
       isBusy = true;
-      threads.after(NodeThread.JOURNAL, 0, this::saveBatch);
+      threads.after(NodeThread.SAVER, 0, this::saveBatch);
     }
   }
 
@@ -126,7 +126,7 @@ public final class TransactionJournal implements Journal {
     long tookMillis = clock.timerMillis() - beganMillis;
     long leastMillis = appended < BUSY_CHANGES ? 0 : BUSY_REST_MILLIS;
     long restMillis = Math.clamp(REST_FACTOR * tookMillis, leastMillis, MAX_REST_MILLIS);
-    threads.after(NodeThread.JOURNAL, restMillis, this::saveBatch);
+    threads.after(NodeThread.SAVER, restMillis, this::saveBatch);
     batch.synced.complete(result);
   }
 

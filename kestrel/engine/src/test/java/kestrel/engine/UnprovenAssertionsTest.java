@@ -45,7 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** N14: whatever peers claim, an honest one gets its turn, and nothing is taken for done. */
-class UnprovenClaimsTest {
+class UnprovenAssertionsTest {
   private static final long TIMEOUT_MILLIS = 500;
   private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
 

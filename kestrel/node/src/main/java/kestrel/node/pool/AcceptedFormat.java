@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import kestrel.accepted.SavedTransaction;
-import kestrel.accepted.SavedTransaction.Claim;
+import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.crypto.Hash;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.Transaction;
@@ -25,11 +25,11 @@ import kestrel.protocol.wire.CopyName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of the journal of accepted transactions. Each is a line of Base64, with a checksum,
+ * The entries of the file of accepted transactions. Each is a line of Base64, with a checksum,
  * between two newlines of its own. So damage spoils only the entries that it touches, and no client
  * can hide an entry inside a transaction.
  */
-final class JournalFormat {
+final class AcceptedFormat {
   enum Damage {
     NONE,
     /** No intact entry follows, so it may be a write that was never confirmed. */
@@ -113,14 +113,14 @@ final class JournalFormat {
   private static final int STAMPS = 2;
   private static final byte NEWLINE = '\n';
 
-  private JournalFormat() {}
+  private AcceptedFormat() {}
 
   static void encode(SavedTransaction saved, ByteArrayOutputStream out) {
     byte[] entry =
         new ScaleWriter()
             .u8(KEPT)
             .put(saved.transaction())
-            .option(saved.claim(), (to, claim) -> to.key(claim.sender()).u64(claim.nonce()))
+            .option(saved.senderNonce(), (to, senderNonce) -> to.key(senderNonce.sender()).u64(senderNonce.nonce()))
             .u64(saved.lastBlock())
             .u64(saved.priority())
             // Format 2 listed here those that it had replaced.
@@ -179,7 +179,7 @@ final class JournalFormat {
         }
         kept.add(
             new SavedTransaction(
-                transaction, readClaim(in), Validity.Valid.NO_EXPIRY, 0, SavedTransaction.OWN));
+                transaction, readSenderNonce(in), Validity.Valid.NO_EXPIRY, 0, SavedTransaction.OWN));
       }
     } catch (DecodeException torn) {
       ifTorn.run();
@@ -194,30 +194,30 @@ final class JournalFormat {
       return;
     }
     Transaction transaction = Transaction.read(in);
-    Claim claim = readClaim(in);
+    SenderNonce senderNonce = readSenderNonce(in);
     long lastBlock = in.u64();
     long priority = in.u64();
     in.list(ScaleReader::hash);
     List<CopyName> owners = in.remaining() == 0 ? SavedTransaction.OWN : in.list(CopyName::read);
     kept.merge(
         transaction.hash(),
-        new SavedTransaction(transaction, claim, lastBlock, priority, owners),
-        JournalFormat::combine);
+        new SavedTransaction(transaction, senderNonce, lastBlock, priority, owners),
+        AcceptedFormat::combine);
   }
 
   /** Of two entries for one transaction, neither may take away what the other says. */
   static SavedTransaction combine(SavedTransaction first, SavedTransaction second) {
-    SavedTransaction named = second.claim() == null ? first : second;
+    SavedTransaction named = second.senderNonce() == null ? first : second;
     return new SavedTransaction(
         named.transaction(),
-        named.claim(),
+        named.senderNonce(),
         named.lastBlock(),
         named.priority(),
         Stream.concat(first.owners().stream(), second.owners().stream()).distinct().toList());
   }
 
-  private static @Nullable Claim readClaim(ScaleReader in) {
-    return in.option(claim -> new Claim(claim.key(), claim.u64()));
+  private static @Nullable SenderNonce readSenderNonce(ScaleReader in) {
+    return in.option(senderNonce -> new SenderNonce(senderNonce.key(), senderNonce.u64()));
   }
 
   /** Null if the line is damaged. */

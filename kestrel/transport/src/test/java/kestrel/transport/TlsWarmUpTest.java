@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class TlsRehearsalTest {
+class TlsWarmUpTest {
   @Test
   void itGoesThroughAWholeHandshake() {
-    assertThat(TlsRehearsal.run()).isTrue();
+    assertThat(TlsWarmUp.run()).isTrue();
   }
 }

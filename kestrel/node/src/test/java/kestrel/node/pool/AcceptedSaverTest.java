@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class TransactionJournalTest implements TransactionValidator, TransactionPool.Listener {
+class AcceptedSaverTest implements TransactionValidator, TransactionPool.Listener {
   private static final Header GENESIS =
       Header.genesis(
           ChainParams.preset(0, 6000), new ValidatorSet(List.of(senderOf(large(0)))), Hash.ZERO);
@@ -65,7 +65,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   private SteppedThreads threads;
   private TransactionPool pool;
   private AcceptedTransactions accepted;
-  private TransactionJournal journal;
+  private AcceptedSaver saver;
 
   @BeforeEach
   void start() {
@@ -78,7 +78,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
             PoolLimits.DEFAULT,
             new WaitLimit(GENESIS.params(), () -> 0, false),
             new AcceptedTransactions.Listener() {});
-    journal = new TransactionJournal(disk, accepted, threads, threads);
+    saver = new AcceptedSaver(disk, accepted, threads, threads);
   }
 
   @Test
@@ -89,9 +89,9 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
       int[] next = {first};
       assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> save(large(next[0]++))))
           .isInstanceOf(LocalFault.class);
-      assertThat(journal.whenSafe()).isNotDone();
+      assertThat(saver.whenSafe()).isNotDone();
       restartAfterAPowerCut();
-      assertThat(IntStream.range(first, next[0] - 1).mapToObj(TransactionJournalTest::large))
+      assertThat(IntStream.range(first, next[0] - 1).mapToObj(AcceptedSaverTest::large))
           .allMatch(this::isPooled);
     }
   }
@@ -111,40 +111,40 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
             return 0;
           }
         };
-    journal = new TransactionJournal(disk, accepted, threads, pausing);
+    saver = new AcceptedSaver(disk, accepted, threads, pausing);
     save(large(1));
 
     submit(large(2));
     threads.advance(1000);
     threads.runAll();
 
-    assertThat(journal.whenSafe()).isDone();
+    assertThat(saver.whenSafe()).isDone();
   }
 
   @Test
-  void aBusyJournalGathersForAMomentAndAQuietOneDoesNot() {
+  void aBusyAcceptedFileGathersForAMomentAndAQuietOneDoesNot() {
     save(large(99));
     IntStream.range(0, 20).forEach(number -> submit(large(number)));
     threads.runAll();
     submit(large(20));
     threads.runAll();
-    assertThat(journal.whenSafe()).isNotDone();
+    assertThat(saver.whenSafe()).isNotDone();
 
     threads.advance(25);
     threads.runAll();
-    assertThat(journal.whenSafe()).isDone();
+    assertThat(saver.whenSafe()).isDone();
     save(large(21));
   }
 
   @Test
   void transactionsThatArriveTogetherShareOneSync() {
     submit(large(1));
-    CompletableFuture<?> first = journal.whenSafe();
+    CompletableFuture<?> first = saver.whenSafe();
     submit(large(2));
     assertThat(first).isNotDone();
-    threads.step(NodeThread.JOURNAL);
+    threads.step(NodeThread.SAVER);
     assertThat(first).isDone();
-    assertThat(journal.whenSafe()).isDone();
+    assertThat(saver.whenSafe()).isDone();
   }
 
   @Test
@@ -173,7 +173,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   void whatIsTakenOverFromAnotherClientIsKeptBesideItsOwn() throws IOException {
     save(large(1));
     disk.append("journal", Arrays.copyOf(large(2).encode(), 100));
-    new JournalFile(disk)
+    new AcceptedFile(disk)
         .takeOver(
             Stream.of(3, 1, 4).map(sender -> Hex.encode(large(sender).encode())),
             "export",
@@ -188,10 +188,10 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
       throws IOException {
     lastBlock = 99;
     save(small(1, 2));
-    JournalFile next = new JournalFile(new MemoryDisk());
-    next.takeOver(new JournalFile(disk).read().lines(), "export", ExportedNames.NONE);
+    AcceptedFile next = new AcceptedFile(new MemoryDisk());
+    next.takeOver(new AcceptedFile(disk).read().lines(), "export", ExportedNames.NONE);
     assertThat(next.read().kept()).isEqualTo(accepted.toSave());
-    assertThat(next.read().kept().getFirst().claim()).isNotNull();
+    assertThat(next.read().kept().getFirst().senderNonce()).isNotNull();
   }
 
   @Test
@@ -264,10 +264,10 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     List<SavedTransaction> saved = accepted.toSave();
     byte[] intact = requireNonNull(disk.read("journal"));
     for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
-      JournalFormat.Reader read = readerOf(flipped(intact, bit));
-      List<SavedTransaction> kept = JournalFormat.merge(read, readerOf(new byte[0]));
+      AcceptedFormat.Reader read = readerOf(flipped(intact, bit));
+      List<SavedTransaction> kept = AcceptedFormat.merge(read, readerOf(new byte[0]));
       assertThat(kept).isSubsetOf(saved).hasSizeGreaterThanOrEqualTo(3);
-      assertThat(kept.equals(saved) || read.damage != JournalFormat.Damage.NONE).isTrue();
+      assertThat(kept.equals(saved) || read.damage != AcceptedFormat.Damage.NONE).isTrue();
     }
   }
 
@@ -316,24 +316,24 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     start();
     threads.runAll();
     assertStampStandsForBoth();
-    new JournalFile(disk).takeOver(Stream.of(), "export", ExportedNames.NONE);
+    new AcceptedFile(disk).takeOver(Stream.of(), "export", ExportedNames.NONE);
     assertStampStandsForBoth();
   }
 
   private void note(long present, long next) {
-    journal.saveAndNote(() -> new KeeperList.Draft(List.of(present, next), () -> true));
+    saver.saveAndNote(() -> new KeeperList.Draft(List.of(present, next), () -> true));
     threads.runAll();
   }
 
   private void assertStampStandsForBoth() throws IOException {
-    assertThat(new JournalFile(disk).read().stamps()).containsExactly(2L, 3L);
+    assertThat(new AcceptedFile(disk).read().stamps()).containsExactly(2L, 3L);
     byte[] intact = requireNonNull(disk.read("journal"));
     for (int bit = 0; bit < Byte.SIZE * intact.length; bit++) {
       for (byte[] left : List.of(flipped(intact, bit), Arrays.copyOf(intact, bit / Byte.SIZE))) {
         MemoryDisk harmed = new MemoryDisk();
         harmed.write("journal", left);
         harmed.write("journal.copy", left);
-        JournalFile.Contents read = new JournalFile(harmed).read();
+        AcceptedFile.Contents read = new AcceptedFile(harmed).read();
         assertThat(read.kept().size() == 2 || !read.stamps().contains(3L)).isTrue();
       }
     }
@@ -345,7 +345,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     byte[] intact = requireNonNull(disk.read("journal"));
     byte[] copy = flipped(intact, Byte.SIZE * (intact.length - 3));
     for (int bit = 0; bit < Byte.SIZE * (intact.length / 3 * 2); bit++) {
-      assertThat(JournalFormat.merge(readerOf(flipped(intact, bit)), readerOf(copy)))
+      assertThat(AcceptedFormat.merge(readerOf(flipped(intact, bit)), readerOf(copy)))
           .extracting(SavedTransaction::transaction)
           .containsExactly(small(1, 1), small(2, 1), small(1, 2));
     }
@@ -398,7 +398,7 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     CopyName owner = new CopyName(7, 7);
     save(small(1, 1));
     accepted.acceptCopy(small(1, 1), "peer", owner);
-    journal.save();
+    saver.save();
     threads.runAll();
     restartAfterAPowerCut();
     assertThat(accepted.keptFor(owner))
@@ -458,13 +458,13 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
 
   private void submit(Transaction transaction) {
     accepted.accept(transaction, "client", null);
-    journal.save();
+    saver.save();
   }
 
   private void save(Transaction transaction) {
     submit(transaction);
     threads.runAll();
-    assertThat(journal.whenSafe()).isDone();
+    assertThat(saver.whenSafe()).isDone();
   }
 
   private void saveWithAReplacement() {
@@ -484,8 +484,8 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
     return header;
   }
 
-  private static JournalFormat.Reader readerOf(byte[] file) {
-    return new JournalFormat.Reader(new ByteArrayInputStream(file));
+  private static AcceptedFormat.Reader readerOf(byte[] file) {
+    return new AcceptedFormat.Reader(new ByteArrayInputStream(file));
   }
 
   private static byte[] flipped(byte[] intact, int bit) {
@@ -508,6 +508,6 @@ class TransactionJournalTest implements TransactionValidator, TransactionPool.Li
   }
 
   private static List<Transaction> keptOn(MemoryDisk disk) {
-    return new JournalFile(disk).read().kept().stream().map(SavedTransaction::transaction).toList();
+    return new AcceptedFile(disk).read().kept().stream().map(SavedTransaction::transaction).toList();
   }
 }

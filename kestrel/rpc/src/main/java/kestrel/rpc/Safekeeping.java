@@ -3,7 +3,7 @@ package kestrel.rpc;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes clients' transactions outlast the process, before they are told that it has them. */
-public interface Journal {
+public interface Safekeeping {
   /** Takes all that the pool has accepted so far. */
   void save();
 

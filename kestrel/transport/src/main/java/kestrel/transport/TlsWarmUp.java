@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** A process's first handshake takes most of a second, which need not wait for its first peer. */
-public final class TlsRehearsal {
-  private TlsRehearsal() {}
+public final class TlsWarmUp {
+  private TlsWarmUp() {}
 
   /** Shakes hands with itself, in memory, and says whether that succeeded. */
   public static boolean run() {

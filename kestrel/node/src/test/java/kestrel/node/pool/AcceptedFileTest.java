@@ -16,7 +16,7 @@ import kestrel.protocol.scale.ScaleWriter;
 import org.junit.jupiter.api.Test;
 
 /** The constants here were written by the releases of those formats. */
-class JournalFileTest {
+class AcceptedFileTest {
   private static final String SENDER = "0x" + "00".repeat(32);
   private static final String FORMAT_1 =
       "0x08010101" + "00".repeat(32) + "070000000000000008020100";
@@ -40,7 +40,7 @@ class JournalFileTest {
       List.of("0x080201", "0x080102 " + SENDER + " 7 18446744073709551615 6");
 
   private final MemoryDisk disk = new MemoryDisk();
-  private final JournalFile file = new JournalFile(disk);
+  private final AcceptedFile file = new AcceptedFile(disk);
 
   @Test
   void format1OpensWhole() throws IOException {
@@ -73,9 +73,9 @@ class JournalFileTest {
     assertThat(disk.names()).contains("journal.damaged", "journal.copy.damaged");
   }
 
-  /** An array ends at 2 GiB, and a journal does not. */
+  /** An array ends at 2 GiB, and an accepted file does not. */
   @Test
-  void noArrayHoldsAWholeJournal() throws IOException {
+  void noArrayHoldsAWholeAcceptedFile() throws IOException {
     Disk inPieces =
         (Disk)
             Proxy.newProxyInstance(
@@ -92,9 +92,9 @@ class JournalFileTest {
     List<SavedTransaction> all =
         IntStream.range(0, 40)
             .mapToObj(number -> new ScaleWriter().u32(number).raw(new byte[200_000]).toBytes())
-            .map(content -> SavedTransaction.unclaimed(Transaction.ofContent(content)))
+            .map(content -> SavedTransaction.unnamed(Transaction.ofContent(content)))
             .toList();
-    JournalFile large = new JournalFile(inPieces);
+    AcceptedFile large = new AcceptedFile(inPieces);
     large.replace(all.subList(0, 20), List.of());
     large.append(all.subList(20, 40), List.of());
     disk.append("journal", new byte[3 << 20]);

@@ -27,7 +27,7 @@ import kestrel.wallet.Draft;
 import kestrel.wallet.StorageItem;
 
 /** Builds a first block and throws it away, to learn whether the limits leave room for one. */
-record TrialBlock(Header genesis, State state) {
+record FirstBlock(Header genesis, State state) {
   private static final AccountKey PAYER = new AccountKey(Hash.of(new byte[0]).toBytes());
 
   /** Why it cannot be built. */
@@ -35,7 +35,7 @@ record TrialBlock(Header genesis, State state) {
     return failureOf(state, List.of());
   }
 
-  /** The same with a transfer, from an account that exists only for the trial. */
+  /** The same with a transfer, from an account that exists only for this check. */
   Optional<String> withPayment() {
     byte[] funds = AccountState.funded(Long.MAX_VALUE, 0).encode();
     State funded =

@@ -9,12 +9,12 @@ import kestrel.execution.speculation.SpeculationPipeline;
 import kestrel.protocol.block.Transaction;
 
 /** Hands the builder its candidates, drawing another batch only when the last has run out. */
-final class CandidateTrials implements Iterator<SpeculatedTransaction>, AutoCloseable {
+final class CandidateRuns implements Iterator<SpeculatedTransaction>, AutoCloseable {
   private final Supplier<List<Transaction>> candidates;
   private final Function<List<Transaction>, SpeculationPipeline> start;
   private SpeculationPipeline batch;
 
-  CandidateTrials(
+  CandidateRuns(
       Supplier<List<Transaction>> candidates,
       Function<List<Transaction>, SpeculationPipeline> start) {
     this.candidates = candidates;

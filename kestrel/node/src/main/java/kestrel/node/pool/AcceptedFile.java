@@ -33,8 +33,8 @@ import org.slf4j.event.Level;
  * and a cut of either shows. Each write is durable in both when it returns. Stamps end the write
  * that they stand for, so no cut takes a transaction and leaves its stamp.
  */
-public record JournalFile(Disk disk) implements AutoCloseable {
-  private static final Logger log = LoggerFactory.getLogger(JournalFile.class);
+public record AcceptedFile(Disk disk) implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(AcceptedFile.class);
   private static final String FILE = "journal";
   private static final String COPY = "journal.copy";
   private static final List<String> BOTH = List.of(FILE, COPY);
@@ -57,11 +57,11 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   }
 
   /** Keeps other processes out until it is closed. */
-  public static JournalFile lock(Disk disk) throws IOException {
+  public static AcceptedFile lock(Disk disk) throws IOException {
     if (!disk.lock()) {
       throw new OperatorError(disk + " is in use. Stop the node first.");
     }
-    return new JournalFile(disk);
+    return new AcceptedFile(disk);
   }
 
   /** Whether a node, or an import, has saved anything in this folder. */
@@ -83,7 +83,7 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     Map<Transaction, SavedTransaction> all = new LinkedHashMap<>();
     Contents before = read();
     Stream.concat(before.kept.stream(), given.stream())
-        .forEach(each -> all.merge(each.transaction(), each, JournalFormat::combine));
+        .forEach(each -> all.merge(each.transaction(), each, AcceptedFormat::combine));
     replace(List.copyOf(all.values()), before.stamps);
     Set<Hash> hashes = given.stream().map(each -> each.transaction().hash()).collect(toSet());
     // An heir's empty page ends a recall, so it must have all that those keepers had.
@@ -117,9 +117,9 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     if (!hasCopy && isFirstFormat()) {
       return readFirstFormat();
     }
-    try (var file = new JournalFormat.Reader(disk.open(FILE));
-        var copy = new JournalFormat.Reader(disk.open(COPY))) {
-      List<SavedTransaction> kept = JournalFormat.merge(file, copy);
+    try (var file = new AcceptedFormat.Reader(disk.open(FILE));
+        var copy = new AcceptedFormat.Reader(disk.open(COPY))) {
+      List<SavedTransaction> kept = AcceptedFormat.merge(file, copy);
       inspect(FILE, file, copy.length);
       if (hasCopy) {
         inspect(COPY, copy, file.length);
@@ -131,7 +131,7 @@ public record JournalFile(Disk disk) implements AutoCloseable {
 
   private boolean isFirstFormat() throws IOException {
     try (InputStream in = disk.open(FILE)) {
-      return JournalFormat.isFirstFormat(in.readNBytes(4));
+      return AcceptedFormat.isFirstFormat(in.readNBytes(4));
     }
   }
 
@@ -141,7 +141,7 @@ public record JournalFile(Disk disk) implements AutoCloseable {
     List<SavedTransaction> kept;
     try (InputStream in = disk.open(FILE)) {
       kept =
-          JournalFormat.decodeFirstFormat(
+          AcceptedFormat.decodeFirstFormat(
               new ScaleReader(in.readAllBytes()), () -> isTorn.set(true));
     }
     if (isTorn.get()) {
@@ -151,10 +151,10 @@ public record JournalFile(Disk disk) implements AutoCloseable {
   }
 
   /** Reports a file if it is damaged, or shorter than the other. */
-  private void inspect(String name, JournalFormat.Reader read, long otherLength)
+  private void inspect(String name, AcceptedFormat.Reader read, long otherLength)
       throws IOException {
-    if (read.damage != JournalFormat.Damage.NONE || read.length < otherLength) {
-      report(name, read.damage == JournalFormat.Damage.WITHIN);
+    if (read.damage != AcceptedFormat.Damage.NONE || read.length < otherLength) {
+      report(name, read.damage == AcceptedFormat.Damage.WITHIN);
     }
   }
 
@@ -205,10 +205,10 @@ public record JournalFile(Disk disk) implements AutoCloseable {
         appendToBoth(piece.toByteArray(), suffix);
         piece.reset();
       }
-      JournalFormat.encode(transaction, piece);
+      AcceptedFormat.encode(transaction, piece);
     }
     if (!stamps.isEmpty()) {
-      JournalFormat.encodeStamps(stamps, piece);
+      AcceptedFormat.encodeStamps(stamps, piece);
     }
     appendToBoth(piece.toByteArray(), suffix);
     for (String name : BOTH) {
