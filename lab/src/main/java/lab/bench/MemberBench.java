@@ -70,6 +70,9 @@ final class MemberBench implements Callable<Integer> {
               + " two, up to eight.")
   private @Nullable Integer cores;
 
+  // Gives a report on a crowded machine. Off, since votes that the lab sends late are then timed as
+  // the node's. Turn it on to try the benchmark, and never for a figure. It gains no speed. See
+  // journal/decisions/speed/two-paths.md.
   @Option(names = "--allow-late", description = "Pass even if the emulation did not keep up.")
   private boolean allowLate;
 

@@ -171,13 +171,13 @@ public final class Consensus extends ConsensusView implements SyncInputs {
     parts.finalizing.stayDiverged();
   }
 
-  /** D3: a node that fetches a rejected block again rests until its probation ends. */
-  public void beginProbation() {
-    parts.rest.beginProbation();
+  /** D3: a node that fetches a rejected block again rests until it has checked that again. */
+  public void beginRecheck() {
+    parts.rest.beginRecheck();
   }
 
-  public void endProbation() {
-    parts.rest.endProbation();
+  public void endRecheck() {
+    parts.rest.endRecheck();
   }
 
   /** The driver holds the body of a header that it has given. */

@@ -300,8 +300,8 @@ public abstract sealed class ConsensusView implements SyncView permits Consensus
         position(),
         isCaughtUp(),
         parts.expiry.standing(),
-        isDiverged() || parts.rest.isOnProbation(),
-        !parts.keys.hasFailed() && !isDiverged() && !parts.rest.isOnProbation(),
+        isDiverged() || parts.rest.isRechecking(),
+        !parts.keys.hasFailed() && !isDiverged() && !parts.rest.isRechecking(),
         parts.keys.states(),
         List.of(
             ConsensusStatus.RoundTally.of(parts.votes, VoteKind.PREVOTE),

@@ -7,7 +7,7 @@ import kestrel.engine.validator.ClaimRules;
 final class Rest {
   private final SlotClock clock;
   private final ClaimRules claims;
-  private boolean isOnProbation;
+  private boolean isRechecking;
   private long sinceMillis = Long.MAX_VALUE;
 
   Rest(SlotClock clock, ClaimRules claims) {
@@ -17,7 +17,7 @@ final class Rest {
 
   /** N13. When a rest ends, the keys listen for twins again (S13.2). */
   void setInArrears(boolean rests) {
-    if (rests || isOnProbation) {
+    if (rests || isRechecking) {
       sinceMillis = Math.min(sinceMillis, clock.timerMillis());
     } else if (isResting()) {
       claims.listenAgain(sinceMillis);
@@ -25,17 +25,17 @@ final class Rest {
     }
   }
 
-  void beginProbation() {
-    isOnProbation = true;
+  void beginRecheck() {
+    isRechecking = true;
     setInArrears(true);
   }
 
-  void endProbation() {
-    isOnProbation = false;
+  void endRecheck() {
+    isRechecking = false;
   }
 
-  boolean isOnProbation() {
-    return isOnProbation;
+  boolean isRechecking() {
+    return isRechecking;
   }
 
   boolean isResting() {

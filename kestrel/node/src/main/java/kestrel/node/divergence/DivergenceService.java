@@ -51,7 +51,7 @@ public final class DivergenceService {
   private volatile @Nullable String conflict;
   private volatile boolean isConflictAtStake;
   private volatile @Nullable Divergence proof;
-  private volatile @Nullable Header onProbation;
+  private volatile @Nullable Header rechecked;
   private boolean hasDivergedAnew;
 
   public DivergenceService(Blockchain chain, Path data, Threads threads) {
@@ -195,14 +195,14 @@ public final class DivergenceService {
     WitnessVerdict verdict = WitnessVerdict.of(rejected, file, chain.importer());
     switch (verdict) {
       case VALID -> resume(rejected);
-      case READS_MORE -> beginProbation(rejected);
+      case READS_MORE -> beginRecheck(rejected);
       case NO_SIGN_OF_A_MEND -> reportLost(earlier);
     }
     return verdict == WitnessVerdict.NO_SIGN_OF_A_MEND;
   }
 
-  private void beginProbation(Header rejected) {
-    onProbation = rejected;
+  private void beginRecheck(Header rejected) {
+    rechecked = rejected;
     log.warn(
         "The database has lost {}, on which this node diverged, and executing it now reads more"
             + " than its report holds. The node fetches the chain again, and signs nothing until"
@@ -211,13 +211,13 @@ public final class DivergenceService {
   }
 
   /** D3: whether it fetches a rejected block again, and must sign nothing meanwhile. */
-  public boolean isOnProbation() {
-    return onProbation != null;
+  public boolean isRechecking() {
+    return rechecked != null;
   }
 
   /** True just once: when the block has become final here, or the node has diverged anew. */
-  public boolean endProbationIfDecided() {
-    if (!(onProbation instanceof Header block)) {
+  public boolean endRecheckIfDecided() {
+    if (!(rechecked instanceof Header block)) {
       return false;
     }
     // The lock keeps the record of a new divergence from being deleted.
@@ -229,7 +229,7 @@ public final class DivergenceService {
         resume(block);
       }
     }
-    onProbation = null;
+    rechecked = null;
     return true;
   }
 
