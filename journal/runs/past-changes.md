@@ -374,3 +374,59 @@ The changelog as it stood at `4c4be946`. Many of these rules have since been rep
 - Scenarios have the unit `U`, `run.slots_as_units`, `chain.preset`, `gossip_millis`, `width_millis` and `heard_millis`. Reports have each window's cores by client and by node. Every fifth simulated run has the fast preset.
 - `bin/compare-signatures` and `bin/steady-rate` are new, as are `--commit`, `--program-of` and `--transactions` for `lab bench import`.
 - `lab bench import` works again, and `--deep-keys` is 128 by default. `lab sample` and `lab bench rpc --warm-up-seconds` are new.
+
+## The changes of 0.3.0 in full
+
+#### New
+
+- [Programs of version 2](../../docs/upgrading.md#large-programs) have up to 4 MiB, functions of 256 KiB, sign extension and bulk memory. The council uploads one in chunks. `bin/build-rust` takes ordinary output, and makes floats trap. `kestrel rehearse` gives the time for each unit of fuel. `lab bench compile` times the worst programs.
+- In a large network, validators with time to spare carry votes and transactions for the others, [along trees](../../spec/network/trees.md) that form by themselves. A root needs [about 100 Mbit/s](../../docs/results/scale.md). `network.trees = false` keeps a node out of them. Kestrel has the metrics `kestrel_tree_*`.
+- Before Kestrel holds a block against its voters, [an interpreter runs it too](../../docs/divergence.md#when-kestrels-own-engines-differ). If the two differ, the node stops and raises the alarm. `kestrel conform --interpreter` and `lab diff --stack-programs` compare them.
+- Version 6 of the program has [references, batches of 256 that report each item, sponsors and multisig](../../docs/calls.md), the total issuance, dry runs, and an event that names each block's author. Kestrel serves `system_dryRun`.
+- A coming author [says whether it is able](../../spec/protocol/blocks.md#b81-words), so a slow or dead one costs no slot. This works on running chains, beside nodes of 0.2.0. Split prevotes wait a tenth of U.
+- Nodes [ping their peers](../../spec/policy/gossip.md#near-peers-n16), and ask a near one for a block or a transaction that a far one has announced first.
+- Kestrel serves [receipts and feeds](../../spec/interfaces/receipts.md): `tessera_submitAndWait`, `tessera_receipt`, `tessera_receiptByNonce` and `tessera_events`. `tessera_nonceFate` gives the `outcome`.
+- `PaymentClient`, and [a guide](../../docs/payments.md) that builds a till and a back office with it. A scenario's stream can have `wallet = "till"`.
+- `tessera_waitingTransactions` lists what waits behind a nonce gap, and `kestrel_waiting_transactions` counts it.
+- A transaction is found by its hash or its nonce for as long as its body is kept. Stored format 7 lists the spans of those indexes.
+- A block's events are kept as long as its body, in the folder `events` of the database. An upgraded node has them from its oldest state on, and answers 4002 for earlier blocks.
+- Kestrel goes on voting while its database stalls, which shows in `kestrel_database_stall_seconds_total`.
+- Under load Kestrel fills its next block all through the slot before, so a block's transactions are no longer in order of rank ([figures](../../docs/results/member.md)).
+- Stored format 6 has the folder `events`, and saved rounds that write each vote once in a file. Earlier folders open unchanged.
+- With AVX2 and no AVX-512, Kestrel checks signatures twice as fast, and a validator takes [a sixth less CPU](../../docs/results/member.md).
+- Kestrel warns before it first forgets a block, and on a small disk leaves half of the room free.
+- One Kestrel on 16 cores finalizes [about 39,000 payments a second](../../docs/results/rate.md). A busy one gathers submissions before it saves and copies them, so an answer may come some tens of milliseconds later.
+- `lab bench member` times one real validator among 599 emulated ones, and `lab bench rate` finds the highest rate of one Kestrel ([benchmarks](../../docs/benchmarks.md)).
+- The history checker shares a large record among threads. `lab run` keeps the record of a run that did not pass when its folder is used again.
+- A scenario's stream can have `gives_up = true`, and reports give `accepted_latency_s`, `refusal_s`, `refused_share` and `goodput_per_s` ([scenarios](../../docs/scenarios.md#refusals)).
+- A node [asks its peers by account](../../spec/interfaces/copies.md#r58-asking-by-account) before it gives out a nonce, so one that replaces a lost machine gives out none that they keep.
+- An overloaded network goes on finalizing. Both clients [refuse the excess](../../docs/applications.md#a-busy-network), and authors keep blocks near what the quorum is finalizing. A loaded Kestrel shrinks its blocks to a quarter at most, where it went to a sixteenth. The history checker has a new check, `busy-refusals`. `kestrel_backlog_transactions` shows that queue.
+- [Launching a network](../../docs/launching.md) from its founders' own keys: `kestrel genesis entry`, `build`, `show` and `launch`. `keys generate` needs no genesis.
+- [Keys come and go one at a time](../../docs/keys.md#moving-one-key), on a node or a signer that is running: `kestrel keys remove`, `keys import --history` and `history export --key`. `keys generate` and `keys import` take effect at once. Such a process opens one more port, on loopback.
+- A folder's keys share one salt, so 100 open as fast as one. [One command](../../docs/keys.md#keys) converts older files.
+- [An archive of Ordo](../../docs/installing.md), and the program in Kestrel's. `kestrel --version` adds the commit.
+- Metrics for each key, its rewards among them; [names for keys](../../docs/operating.md#watching-it); and `kestrel log-level`. Alerts name their key and [what to do](../../docs/alerts.md), tell of a scheduled program, and suit the preset's slot.
+- A genesis may name its chain and its token, which both clients give to wallets.
+- Commands take an account as an SS58 address too, and show that beside the hex. `kestrel light payment` shows only addresses.
+- `kestrel init` refuses a genesis that cannot work, until slot 0.
+- The conditions `waiting_for_launch`, `not_launched`, `no_keys` and `lost_seat`; and `kestrel status --safe-to-stop` and `--json`. [They count the node's own keys](../../docs/operating.md#watching-it).
+- Ordo checks a large set's votes in under half the time, for 64 kB a member, and its peers' sockets have a thread of their own. `lab bench member` reports how long a vote or a block takes to pass through the node.
+- An Ordo author that is late or slow seals on time, with fewer transactions. A returning Ordo votes sooner. Ordo stops if its sockets' or votes' thread hangs.
+- Ordo executes blocks, validates and prunes on threads of their own, and stops if one hangs. A validator runs its pool ahead, which halves its time to a prevote. Give it three cores and 1.5 GB at 4,000 payments a second.
+
+#### Fixed
+
+- A Kestrel that had lost its chain could vote without saving its rounds, while it stored the way back to its last final block.
+- `kestrel validator submit` tells a payment's outcome after its block's state is pruned, and names the errors of a program that it does not know.
+- A key that has just started seals nothing until it votes. That closes the last second seal at a large change of set, and two halts there. After a long outage of over a third of the keys, finality can take a slot or two longer to return.
+- An Ordo that froze could undo what another had written to a shared mirror. It is safe once all that share the mirror are upgraded.
+- A paused terminal stopped Ordo, and a log that nobody read filled its memory. It now drops lines, and says how many.
+- Ordo gives back any number as the id that it was sent, and refuses a request that is not UTF-8.
+- A log that nobody read stopped a Kestrel. Lines are now dropped instead, and counted in `kestrel_log_lines_dropped_total`.
+- A Kestrel that runs out of direct memory exits, and one on a single core uses G1 too.
+- A snapshot or a genesis file was not synced, so a power cut could leave it short.
+- An Ordo that began to let old states go while it caught up hardly finished, and its disk grew meanwhile.
+- A Kestrel that froze could undo what another had written to a shared mirror. Each process now writes its own file there, which 0.2.0 reads too.
+- A second Kestrel, or `db verify`, could change a byte in the log of a running node's database.
+- Kestrel gives back a request's id as it was written, such as `1e400`.
+- A replaced machine could seal its standby's slots after one failover, if members that had finalized the standby's claim restarted in that round. That ends once the members around it are upgraded.
