@@ -37,7 +37,8 @@ public sealed interface Venue extends AutoCloseable {
    *
    * @param relayed whether peers reach each other through the {@link Relay}
    */
-  record OneMachine(ServerSocket reservation, int block, int port, boolean relayed) implements Venue {
+  record OneMachine(ServerSocket reservation, int block, int port, boolean relayed)
+      implements Venue {
     private static final int MAX_NODES = 254;
 
     public static OneMachine reserve(int nodes, int port, boolean relayed) throws IOException {

@@ -161,7 +161,8 @@ final class Acceptance {
     Transaction transaction = saved.transaction();
     KeptTransaction kept = records.get(transaction.hash());
     if (kept == null) {
-      SenderNonce senderNonce = saved.senderNonce() != null ? saved.senderNonce() : senderNonceOf(transaction, name);
+      SenderNonce senderNonce =
+          saved.senderNonce() != null ? saved.senderNonce() : senderNonceOf(transaction, name);
       kept =
           keep(
               new SavedTransaction(
@@ -267,7 +268,10 @@ final class Acceptance {
     return new SavedTransaction(request.transaction, senderNonce, lastBlock, priority, List.of());
   }
 
-  private static SenderNonce senderNonceOf(Transaction transaction, @Nullable TransactionName name) {
-    return name == null ? SenderNonce.ofNameless(transaction) : new SenderNonce(name.sender(), name.nonce());
+  private static SenderNonce senderNonceOf(
+      Transaction transaction, @Nullable TransactionName name) {
+    return name == null
+        ? SenderNonce.ofNameless(transaction)
+        : new SenderNonce(name.sender(), name.nonce());
   }
 }

@@ -143,7 +143,8 @@ final class KeptTransaction implements KnownTransaction.Kept {
   }
 
   SavedTransaction saved() {
-    boolean isNamed = !record.senderNonce.equals(SavedTransaction.SenderNonce.ofNameless(transaction));
+    boolean isNamed =
+        !record.senderNonce.equals(SavedTransaction.SenderNonce.ofNameless(transaction));
     return new SavedTransaction(
         transaction, isNamed ? record.senderNonce : null, lastBlock, priority, owners);
   }

@@ -106,7 +106,8 @@ final class Records {
   }
 
   KeptTransaction keep(SavedTransaction saved, long tip, AcceptedRoom.Place place) {
-    NonceRecord record = bySenderNonce.computeIfAbsent(requireNonNull(saved.senderNonce()), this::open);
+    NonceRecord record =
+        bySenderNonce.computeIfAbsent(requireNonNull(saved.senderNonce()), this::open);
     KeptTransaction kept =
         new KeptTransaction(saved, tip, record, place, pool.head().number(), known, notices);
     record.rivals.add(kept);
@@ -119,7 +120,8 @@ final class Records {
   }
 
   /** A leader holds its nonce even while it is out of the pool (X11). Null if it gives way. */
-  SubmitResult.@Nullable Outbid leaderRefuses(SenderNonce senderNonce, Transaction transaction, long tip) {
+  SubmitResult.@Nullable Outbid leaderRefuses(
+      SenderNonce senderNonce, Transaction transaction, long tip) {
     return of(senderNonce) instanceof NonceRecord record
             && record.leader() instanceof KeptTransaction leader
             && !leader.transaction.equals(transaction)

@@ -204,7 +204,8 @@ class KeptTest extends RecordsFixture {
   void aCopyWhoseTipIsHigherByTooLittleDoesNotTakeTheLeadAtARestart() {
     Transaction own = sentBy(1, 0, 100);
     SavedTransaction copy =
-        new SavedTransaction(sentBy(1, 0, 101), senderNonceOf(0), 99, 0, List.of(new CopyName(7, 1)));
+        new SavedTransaction(
+            sentBy(1, 0, 101), senderNonceOf(0), 99, 0, List.of(new CopyName(7, 1)));
     accepted.restore(List.of(copy, SavedTransaction.unnamed(own)));
     extend();
     assertThat(candidates()).containsExactly(own);
@@ -245,7 +246,8 @@ class KeptTest extends RecordsFixture {
   @Test
   void whatIsImportedHoldsItsNonceThoughItsSenderCannotPay() {
     chain.broke.add(1);
-    String line = new SavedTransaction(first, senderNonceOf(0), 99, 0, SavedTransaction.OWN).toLine();
+    String line =
+        new SavedTransaction(first, senderNonceOf(0), 99, 0, SavedTransaction.OWN).toLine();
     accepted.restore(List.of(SavedTransaction.parse(line)));
     assertThat(nextNonce()).isOne();
   }
@@ -277,7 +279,8 @@ class KeptTest extends RecordsFixture {
   void theNextNonceCountsAKeptTransactionWhoseRivalHasExpired() {
     restore(first);
     accepted.restore(
-        List.of(new SavedTransaction(sentBy(1, 0, 5), senderNonceOf(0), 1, 0, SavedTransaction.OWN)));
+        List.of(
+            new SavedTransaction(sentBy(1, 0, 5), senderNonceOf(0), 1, 0, SavedTransaction.OWN)));
     fillThePool();
     finalizeEmptyBlocks(1);
     assertThat(nextNonce()).isOne();

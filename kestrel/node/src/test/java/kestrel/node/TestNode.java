@@ -113,8 +113,8 @@ final class TestNode {
   }
 
   /**
-   * Tasks that have not run never will, and the signer and the accepted file lose whatever they had not
-   * synced.
+   * Tasks that have not run never will, and the signer and the accepted file lose whatever they had
+   * not synced.
    */
   void kill() {
     wires().cut();

@@ -132,8 +132,7 @@ final class PeerComparison {
     return false;
   }
 
-  private boolean namesAnotherChain(SyncPeers.Peer peer, Header pivot)
-      throws InterruptedException {
+  private boolean namesAnotherChain(SyncPeers.Peer peer, Header pivot) throws InterruptedException {
     BlockId named = peer.status().finalized();
     if (named.number() <= pivot.number()) {
       return named.number() > trusted.header().number() && isOffChain(named);

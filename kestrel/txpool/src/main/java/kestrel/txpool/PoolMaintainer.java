@@ -121,9 +121,9 @@ public final class PoolMaintainer {
   }
 
   /**
-   * Tries what the next block may hold, on the thread that runs {@link #check}. A speculation reads what
-   * its sender's last one left, so they go in the order in which they became ready. It holds only
-   * on the head that it was made on, so a new head has all that is still pooled tried again.
+   * Tries what the next block may hold, on the thread that runs {@link #check}. A speculation reads
+   * what its sender's last one left, so they go in the order in which they became ready. It holds
+   * only on the head that it was made on, so a new head has all that is still pooled tried again.
    */
   public void tryAhead() {
     int places = chain.store().genesis().params().maxTransactions();

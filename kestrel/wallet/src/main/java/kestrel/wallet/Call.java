@@ -201,7 +201,8 @@ public interface Call extends Encodable {
   /** Names the sender's voting key, or replaces it. The proof is that key's consent. */
   record Register(Key key, Signature proof) implements Rare {
     public static Register of(Hash genesis, Key account, SigningKey voter) {
-      byte[] statement = new ScaleWriter().ascii("tessera/owns").hash(genesis).key(account).toBytes();
+      byte[] statement =
+          new ScaleWriter().ascii("tessera/owns").hash(genesis).key(account).toBytes();
       return new Register(voter.key(), voter.sign(statement));
     }
 

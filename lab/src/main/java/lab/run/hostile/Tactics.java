@@ -112,8 +112,9 @@ final class Tactics {
   }
 
   /**
-   * Headers from nowhere, under the pretence of a long chain that is never served. Or, in a traitor's
-   * slot, ever more rival blocks with real seals: some with a wrong root, some with no body to get.
+   * Headers from nowhere, under the pretence of a long chain that is never served. Or, in a
+   * traitor's slot, ever more rival blocks with real seals: some with a wrong root, some with no
+   * body to get.
    */
   void blocks(Rogue rogue) {
     Status victim = rogue.heard();

@@ -91,8 +91,7 @@ final class BlockFetch {
       Peer peer =
           fetcher.next(
               lookup,
-              each ->
-                  fetcher.roomAt(each) > REQUESTS_KEPT_FOR_BODIES ? hintOf(each, block) : null);
+              each -> fetcher.roomAt(each) > REQUESTS_KEPT_FOR_BODIES ? hintOf(each, block) : null);
       if (peer != null) {
         askForHeaders(peer, block, lookup);
       }

@@ -21,7 +21,9 @@ import kestrel.protocol.vote.Justification;
 import kestrel.protocol.wire.PeerId;
 import org.junit.jupiter.api.Test;
 
-/** N14: a justification is an assertion until it is checked, and each peer has a share of the room. */
+/**
+ * N14: a justification is an assertion until it is checked, and each peer has a share of the room.
+ */
 class JustificationQueueTest {
   private static final PeerId ONE = new PeerId(1);
   private static final PeerId OTHER = new PeerId(2);

@@ -6,8 +6,9 @@ import kestrel.execution.host.KnownKey;
 import kestrel.execution.speculation.CallRecording.Access;
 
 /**
- * Brings speculations into this core's cache. A replay follows one reference at a time, and would wait
- * for memory at each. These loops take a level of all the speculations at once, so their waits overlap.
+ * Brings speculations into this core's cache. A replay follows one reference at a time, and would
+ * wait for memory at each. These loops take a level of all the speculations at once, so their waits
+ * overlap.
  */
 final class CacheWarming {
   private static final int LINE_BYTES = 64;

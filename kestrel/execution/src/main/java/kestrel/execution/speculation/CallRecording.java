@@ -30,7 +30,8 @@ public record CallRecording(
 
   /**
    * @param value the answer, or what was written. Null is absent, or clears the key.
-   * @param known what the speculation's walk to the key found, which saves a replay from looking it up
+   * @param known what the speculation's walk to the key found, which saves a replay from looking it
+   *     up
    */
   record Access(Kind kind, byte[] key, byte @Nullable [] value, @Nullable KnownKey known) {
     private static final int OBJECT_BYTES = 64;

@@ -12,8 +12,9 @@ import kestrel.protocol.block.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work that has been done for a block's child before there is one: pooled transactions' speculations,
- * and the keys that they reached. It serves every child, built or imported. Any thread may use it.
+ * The work that has been done for a block's child before there is one: pooled transactions'
+ * speculations, and the keys that they reached. It serves every child, built or imported. Any
+ * thread may use it.
  */
 final class Forecast {
   /** Of a longer queue, most would wait for a later block and be tried again. */
@@ -30,7 +31,8 @@ final class Forecast {
   /** Its tables begin as large as the last one's grew. */
   Forecast(BlockContext context, long maxBytes, @Nullable Forecast last) {
     keys = new ConcurrentHashMap<>(last == null ? 0 : last.keys.size());
-    afterLastSpeculation = new ConcurrentHashMap<>(last == null ? 0 : last.afterLastSpeculation.size());
+    afterLastSpeculation =
+        new ConcurrentHashMap<>(last == null ? 0 : last.afterLastSpeculation.size());
     speculations = new ConcurrentHashMap<>(last == null ? 0 : last.speculations.size());
     parent = context.parent();
     root = context.state().root();
@@ -60,7 +62,8 @@ final class Forecast {
   }
 
   void keep(SpeculatedTransaction speculation) {
-    if (!Objects.equals(speculation, speculations.put(speculation.transaction().hash(), speculation))) {
+    if (!Objects.equals(
+        speculation, speculations.put(speculation.transaction().hash(), speculation))) {
       bytesLeft.addAndGet(-speculation.heapBytes());
     }
   }

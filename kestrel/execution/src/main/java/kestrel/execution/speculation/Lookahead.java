@@ -13,9 +13,9 @@ import kestrel.protocol.block.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * First speculations of the blocks that wait behind the one being executed. Their parents have no state
- * yet, so they run on an older one. That checks their signatures and fetches their rows, and most
- * recordings still hold when their block's turn comes.
+ * First speculations of the blocks that wait behind the one being executed. Their parents have no
+ * state yet, so they run on an older one. That checks their signatures and fetches their rows, and
+ * most recordings still hold when their block's turn comes.
  */
 final class Lookahead {
   /** Nobody is waiting for these, so a group is as large as signatures gain from. */

@@ -33,9 +33,9 @@ final class ReadCache implements State {
   private final Map<StorageKey, KnownKey> keys;
 
   /**
-   * What the latest speculation left at each key that its admit wrote, as at its sender's account. The
-   * next speculation's admit reads that, or a sender's later nonces would all be refused. No method of
-   * {@link State} shows it.
+   * What the latest speculation left at each key that its admit wrote, as at its sender's account.
+   * The next speculation's admit reads that, or a sender's later nonces would all be refused. No
+   * method of {@link State} shows it.
    */
   private final Map<StorageKey, byte[]> afterLastSpeculation;
 

@@ -75,7 +75,8 @@ public final class SpeculationPipeline implements Iterator<SpeculatedTransaction
     return new SpeculationPipeline(
         transactions,
         groupSizeFor(transactions),
-        (from, until) -> again.apply(IntStream.range(from, until).mapToObj(this::speculation).toList()));
+        (from, until) ->
+            again.apply(IntStream.range(from, until).mapToObj(this::speculation).toList()));
   }
 
   boolean isAllBegun() {

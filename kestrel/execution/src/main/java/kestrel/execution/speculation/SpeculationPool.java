@@ -42,10 +42,15 @@ public final class SpeculationPool {
   /** Looking ahead walks each key twice, and fewer cores are nearly full without it. */
   private static final int MANY_CORES = 6;
 
-  /** Waking one costs more than a few speculations, and may take the core of the block's own thread. */
+  /**
+   * Waking one costs more than a few speculations, and may take the core of the block's own thread.
+   */
   private static final int UNTRIED_PER_WORKER = 16;
 
-  /** Where all have been tried, workers only bring the speculations from memory into the shared cache. */
+  /**
+   * Where all have been tried, workers only bring the speculations from memory into the shared
+   * cache.
+   */
   private static final int FETCHED_PER_WORKER = 256;
 
   private static final int MAX_FETCHING = 2;
@@ -180,7 +185,8 @@ public final class SpeculationPool {
     if (begun.isOnItsParent()) {
       return begun.speculations();
     }
-    // A few threads keep second speculations ahead of the block's own, and more would take its core.
+    // A few threads keep second speculations ahead of the block's own, and more would take its
+    // core.
     int threads =
         begun.speculations().isAllBegun() ? Math.max(2, cores / 4) : workers.getMaximumPoolSize();
     return started(scout, begun.speculations().then(scout::exploreAgain), threads);
@@ -218,7 +224,8 @@ public final class SpeculationPool {
     int wanted = Math.min(transactions.size() / FETCHED_PER_WORKER, MAX_FETCHING);
     for (int i = 0; i < transactions.size(); i += UNTRIED_PER_WORKER) {
       if (forecast == null
-          || !(forecast.speculationOf(transactions.get(i).hash()) instanceof SpeculatedTransaction speculation)
+          || !(forecast.speculationOf(transactions.get(i).hash())
+              instanceof SpeculatedTransaction speculation)
           || !speculation.isComplete()) {
         wanted++;
       }

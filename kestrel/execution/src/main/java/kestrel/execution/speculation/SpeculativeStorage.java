@@ -12,9 +12,9 @@ import kestrel.sandbox.Abort;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Storage for one transaction's speculation, which notes every access. It does not wait for a value that
- * is on the disk, but guesses it, so that the call goes on to name its other keys, and leaves the
- * lookup for its caller. It charges no toll and no skip, which a replay adds.
+ * Storage for one transaction's speculation, which notes every access. It does not wait for a value
+ * that is on the disk, but guesses it, so that the call goes on to name its other keys, and leaves
+ * the lookup for its caller. It charges no toll and no skip, which a replay adds.
  */
 final class SpeculativeStorage implements Storage {
   /** They are searched one by one. A call that makes more is left to the real run. */
@@ -33,7 +33,8 @@ final class SpeculativeStorage implements Storage {
   private int admitted;
 
   /**
-   * @param soFar the block's writes, for a speculation on the block's own thread. They are only read.
+   * @param soFar the block's writes, for a speculation on the block's own thread. They are only
+   *     read.
    */
   SpeculativeStorage(
       ReadCache state, @Nullable StorageOverlay soFar, List<ReadCache.Unfinished> unfinished) {

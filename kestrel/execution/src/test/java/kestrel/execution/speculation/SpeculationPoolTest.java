@@ -40,7 +40,8 @@ class SpeculationPoolTest {
 
     BlockContext rival = contextWith(new byte[2]);
     scouts.noteHead(rival);
-    assertThat(requireNonNull(speculationIn(rival).dispatch()).accesses().getFirst().value()).hasSize(2);
+    assertThat(requireNonNull(speculationIn(rival).dispatch()).accesses().getFirst().value())
+        .hasSize(2);
     assertThat(speculationIn(head)).isSameAs(speculation);
 
     scouts.moveHead(rival);

@@ -39,7 +39,8 @@ class SpeculatorTest {
     assertThat(parent.batchSizes).containsExactly(5 * 3);
     assertThat(speculations)
         .allSatisfy(speculation ->
-            assertThat(requireNonNull(speculation.dispatch()).accesses().getFirst().value()).hasSize(40));
+            assertThat(requireNonNull(speculation.dispatch()).accesses().getFirst().value())
+                .hasSize(40));
   }
 
   /** With ample fuel the call is first tried again, and with little it is simply run. */

@@ -120,7 +120,9 @@ final class AcceptedFormat {
         new ScaleWriter()
             .u8(KEPT)
             .put(saved.transaction())
-            .option(saved.senderNonce(), (to, senderNonce) -> to.key(senderNonce.sender()).u64(senderNonce.nonce()))
+            .option(
+                saved.senderNonce(),
+                (to, senderNonce) -> to.key(senderNonce.sender()).u64(senderNonce.nonce()))
             .u64(saved.lastBlock())
             .u64(saved.priority())
             // Format 2 listed here those that it had replaced.
@@ -179,7 +181,11 @@ final class AcceptedFormat {
         }
         kept.add(
             new SavedTransaction(
-                transaction, readSenderNonce(in), Validity.Valid.NO_EXPIRY, 0, SavedTransaction.OWN));
+                transaction,
+                readSenderNonce(in),
+                Validity.Valid.NO_EXPIRY,
+                0,
+                SavedTransaction.OWN));
       }
     } catch (DecodeException torn) {
       ifTorn.run();

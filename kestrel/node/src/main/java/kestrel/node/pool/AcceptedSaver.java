@@ -51,16 +51,15 @@ public final class AcceptedSaver implements Safekeeping {
   private boolean isBusy;
 
   /**
-   * Of the file's transactions, for the saver's thread. At first it is too long, since the file
-   * may be damaged, or of an older format.
+   * Of the file's transactions, for the saver's thread. At first it is too long, since the file may
+   * be damaged, or of an older format.
    */
   private long writtenBytes = Long.MAX_VALUE / 2;
 
   private volatile List<Long> stamps;
 
   /** Gives the pool what the file holds. Much of that is final by now, as the pool will find. */
-  public AcceptedSaver(
-      Disk disk, AcceptedTransactions accepted, Threads threads, Clock clock) {
+  public AcceptedSaver(Disk disk, AcceptedTransactions accepted, Threads threads, Clock clock) {
     this.file = new AcceptedFile(disk);
     this.accepted = accepted;
     this.threads = threads;

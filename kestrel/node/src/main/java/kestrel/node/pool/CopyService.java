@@ -162,7 +162,10 @@ public final class CopyService implements Copies {
     return needs.await(transaction.hash(), address, saved, settled);
   }
 
-  /** The list follows the accepted file's next write, so no stamp is ever ahead of what it stands for. */
+  /**
+   * The list follows the accepted file's next write, so no stamp is ever ahead of what it stands
+   * for.
+   */
   private CompletableFuture<Boolean> note(List<ListedKeeper> keepers) {
     return transactions.saver().saveAndNote(() -> list.draft(keepers));
   }

@@ -31,8 +31,8 @@ import org.slf4j.event.Level;
 
 /**
  * The file, outside the data folder, that names the peers which keep this node's copies (R5.4).
- * Each version of it has a new stamp, which is first saved in the accepted file. So data that lacks the
- * list's stamp is old.
+ * Each version of it has a new stamp, which is first saved in the accepted file. So data that lacks
+ * the list's stamp is old.
  */
 public final class KeeperList {
   /**

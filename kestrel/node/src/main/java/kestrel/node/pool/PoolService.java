@@ -245,9 +245,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
       }
       events.accept(new Event.CopiesJudged(copies.peer(), refused));
       if (!taken.isEmpty()) {
-        saver
-            .whenSafe()
-            .thenRun(() -> events.accept(new Event.CopiesSaved(copies.peer(), taken)));
+        saver.whenSafe().thenRun(() -> events.accept(new Event.CopiesSaved(copies.peer(), taken)));
       }
     });
   }

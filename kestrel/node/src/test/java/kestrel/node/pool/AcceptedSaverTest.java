@@ -508,6 +508,7 @@ class AcceptedSaverTest implements TransactionValidator, TransactionPool.Listene
   }
 
   private static List<Transaction> keptOn(MemoryDisk disk) {
-    return new AcceptedFile(disk).read().kept().stream().map(SavedTransaction::transaction).toList();
+    return new AcceptedFile(disk)
+        .read().kept().stream().map(SavedTransaction::transaction).toList();
   }
 }
