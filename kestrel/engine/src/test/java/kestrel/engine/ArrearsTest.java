@@ -63,9 +63,9 @@ class ArrearsTest {
     decide(6, Body.EMPTY);
     assertThat(followsVotes()).isTrue();
 
-    claimFinalized(6);
-    claimFinalized(6);
-    claimFinalized(6);
+    sayFinalized(6);
+    sayFinalized(6);
+    sayFinalized(6);
     assertThat(followsVotes()).isFalse();
   }
 
@@ -78,7 +78,7 @@ class ArrearsTest {
 
   @Test
   void aPeersWordIsNoReasonToRest() {
-    claimFinalized(1000);
+    sayFinalized(1000);
 
     assertThat(followsVotes()).isTrue();
   }
@@ -88,10 +88,10 @@ class ArrearsTest {
     decide(6, Body.EMPTY);
     story.take(Effect.Send.class);
 
-    claimFinalized(6 + 32);
+    sayFinalized(6 + 32);
     assertThat(story.sentTo(peer, GetJustifications.class)).isEmpty();
 
-    claimFinalized(6 + 33);
+    sayFinalized(6 + 33);
     assertThat(story.sentTo(peer, GetJustifications.class)).hasSize(1);
   }
 
@@ -101,7 +101,7 @@ class ArrearsTest {
     assertThat(followsVotes()).isFalse();
 
     for (int i = 0; i < 16; i++) {
-      claimFinalized(6);
+      sayFinalized(6);
     }
     assertThat(followsVotes()).isTrue();
 
@@ -118,7 +118,7 @@ class ArrearsTest {
     for (long slot = 1; slot <= number; slot++) {
       chain.add(story.block(chain.getLast(), slot, each).header());
     }
-    claimFinalized(number);
+    sayFinalized(number);
     chain.forEach(story.engine.consensus()::header);
     Header top = chain.getLast();
     long id = story.sentTo(peer, GetJustifications.class).getLast().id();
@@ -129,7 +129,7 @@ class ArrearsTest {
     story.pass(200);
   }
 
-  private void claimFinalized(long number) {
+  private void sayFinalized(long number) {
     story.hear(
         peer, new Status(story.genesis.id(), new BlockId(Hash.ZERO, number), story.firstRound));
     story.pass(PeerStory.SLOT_MILLIS / 2);

@@ -51,7 +51,7 @@ class BootAddressTest {
 
   @ParameterizedTest
   @CsvSource({"pool.example, 0, true", "pool.example, 9, true", "10.0.0.1, 0, false"})
-  void inAStallOnlyANameIsDialledAgainWhateverItsPeerClaims(
+  void inAStallOnlyANameIsDialledAgainWhateverItsPeerSays(
       String host, long finalized, boolean isDialled) {
     Address boot = new Address(host, 1);
     PeerStory stalled = new PeerStory(boot);

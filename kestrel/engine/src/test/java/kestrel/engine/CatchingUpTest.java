@@ -296,7 +296,7 @@ class CatchingUpTest {
   }
 
   @Test
-  void peersThatClaimNothingAreAskedInTurnOnceFHasStoodStill() {
+  void peersThatSayNothingAreAskedInTurnOnceFHasStoodStill() {
     List<Server> peers = List.of(new Server(), new Server(), new Server());
     for (int slot = 1; slot <= 8; slot++) {
       peers.forEach(Server::show);

@@ -67,7 +67,7 @@ class PinnedPeersTest {
   }
 
   @Test
-  void norOnceARecallLooksForItOrAStrangerClaimsItsAddress() {
+  void norOnceARecallLooksForItOrAStrangerNamesItsAddress() {
     pin(new PinnedPeer(FRIEND, null), false);
     CopyName name = new CopyName(7, 7);
     List<ListedKeeper> listed = List.of(new ListedKeeper(FRIEND, HOME, true, name));

@@ -157,7 +157,7 @@ class UnprovenAssertionsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {2, 10_000})
-  void strangersThatClaimAHeadDoNotDelayAMemberThatHasIt(long number) {
+  void strangersThatNameAHeadDoNotDelayAMemberThatHasIt(long number) {
     Status ahead =
         new Status(new BlockId(new Hash(0, 0, 0, 1), number), story.genesis.id(), story.firstRound);
     strangers.forEach(each -> story.hear(each, ahead));

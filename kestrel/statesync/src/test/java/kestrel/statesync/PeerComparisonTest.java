@@ -166,7 +166,7 @@ class PeerComparisonTest {
   }
 
   @Test
-  void aPeerThatClaimsAnotherChainButProvesOursStopsNothing() {
+  void aPeerThatNamesAnotherChainButProvesOursStopsNothing() {
     Status status = new Status(theirs.get(9).id(), theirs.get(9).id(), FIRST);
 
     for (int proved : List.of(9, PIVOT + 50)) {
@@ -185,7 +185,7 @@ class PeerComparisonTest {
   }
 
   @Test
-  void aClaimWithNoProofOrNoHeadersBehindItStopsNothing() {
+  void anAssertionWithNoProofOrNoHeadersBehindItStopsNothing() {
     SyncPeers.Peer rival = peer(theirs, PIVOT + 50, MEMBER);
     for (Class<?> withheld : List.of(GetJustifications.class, GetBlocks.DownFrom.class)) {
       SyncPeers source =
@@ -223,7 +223,7 @@ class PeerComparisonTest {
   }
 
   @Test
-  void aClaimThatProvesNothingHasNoHeadersFetched() throws InterruptedException {
+  void anAssertionThatProvesNothingHasNoHeadersFetched() throws InterruptedException {
     SigningKey stranger = SigningKey.fromSeed(GENESIS.hash().toBytes());
     AtomicInteger answers = new AtomicInteger();
     network =

@@ -82,7 +82,7 @@ class StateSyncTest {
   @TempDir Path folder;
 
   @Test
-  void strangersThatProveNothingAndClaimLaterSetsDoNotStopAJoin() throws InterruptedException {
+  void strangersThatProveNothingAndNameLaterSetsDoNotStopAJoin() throws InterruptedException {
     Status truth = new Status(pivot.id(), pivot.id(), new Position(FIRST_SET + 1, 1));
     Status lie = new Status(pivot.id(), pivot.id(), new Position(FIRST_SET + 9, 1));
     SyncPeers.Peer boot = new SyncPeers.Peer("boot:1", true, truth, this::honest);

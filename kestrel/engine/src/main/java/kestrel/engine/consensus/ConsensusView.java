@@ -13,7 +13,6 @@ import kestrel.engine.forkchoice.LiveBlock;
 import kestrel.engine.forkchoice.SlotClock;
 import kestrel.engine.grandpa.TargetVotes;
 import kestrel.engine.validator.KeyState;
-import kestrel.engine.validator.OwnKeys;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Challenge;
 import kestrel.protocol.block.Header;
@@ -286,7 +285,7 @@ public abstract sealed class ConsensusView implements SyncView permits Consensus
 
   /** R5.3: whether the node itself holds so many keys that nothing is finalized without it. */
   public boolean isSufficient() {
-    return parts.holder instanceof OwnKeys
+    return parts.holder.servesOneNode()
         && parts.keys.size() >= checkpoint().set().threshold()
         && keyStates().stream().filter(key -> key.member() && key.voting()).count()
             >= checkpoint().set().threshold();

@@ -1,6 +1,6 @@
 /**
- * Spreading the small things that every validator needs: votes, heartbeats, challenges and
- * transactions (spec N7 to N9, N12, N13).
+ * Spreading the small things that every validator needs: votes, heartbeats, words, challenges and
+ * transactions (spec N7 to N9, N12, N13, N17).
  *
  * <h2>Push or pull</h2>
  *
@@ -18,7 +18,9 @@
  * has shown and no peer has pushed. A bad choice of sources therefore costs time, and never a vote.
  *
  * <p>Signatures are checked on other threads, once each however many peers send them ({@code
- * VerificationQueue}). Only a vote or heartbeat that passes is given to consensus or passed on.
+ * VerificationQueue}). Only a vote or heartbeat that passes is given to consensus or passed on. A
+ * coming author's <i>word</i>, that it is able to make its block, follows the paths of its votes
+ * ({@code WordGossip}).
  *
  * <h2>Transactions</h2>
  *
@@ -27,6 +29,15 @@
  * same ids, and rebuilt from {@code RecentTransactions}, so a transaction usually crosses a link
  * once. {@code AdmissionQueue} hands arrivals to the pool, and a node that is short of time wants
  * fewer.
+ *
+ * <h2>Mesh and trees</h2>
+ *
+ * <p>All of the above is the <i>mesh</i>. It needs no structure, and so survives any peer. But among
+ * hundreds of validators a vote then passes through whoever lies on the way, busy or not. So the
+ * package {@code trees} gives each node a few parents and children, and the same classes push along
+ * those links without being asked: votes, and small transactions whole ({@code TransactionStream}).
+ * A node that is <i>fed</i> so wants little of its other peers. It keeps a few as witnesses, and
+ * wants the whole mesh again as soon as its round stands still.
  *
  * <h2>Whom to believe</h2>
  *

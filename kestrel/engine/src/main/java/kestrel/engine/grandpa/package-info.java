@@ -56,6 +56,7 @@
  * kestrel.engine.grandpa.Finalizer} first <i>marks</i> the block. It makes it final once it is
  * found valid, and stops the node if it is rejected.
  *
- * <p>When this node's own keys vote is decided in {@code validator}.
+ * <p>When this node's own keys vote is decided by {@code Voter}, in {@code validator}. {@code
+ * ConsensusRules} has the order in which all these steps are tried (F9).
  */
 package kestrel.engine.grandpa;

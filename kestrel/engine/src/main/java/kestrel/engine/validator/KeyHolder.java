@@ -69,6 +69,9 @@ public interface KeyHolder {
     }
   }
 
+  /** R5.3: whether the keys sign for this node alone, and so not without it. */
+  boolean servesOneNode();
+
   /** Sees every event before the rest of the engine does. */
   Arrivals take(Event event);
 

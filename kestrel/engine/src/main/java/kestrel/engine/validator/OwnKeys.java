@@ -41,6 +41,11 @@ public record OwnKeys(KeyHolder.Parts parts) implements KeyHolder {
   public void beforeRules() {}
 
   @Override
+  public boolean servesOneNode() {
+    return true;
+  }
+
+  @Override
   public boolean isReading() {
     return false;
   }

@@ -6,7 +6,8 @@
  * <p>Two classes do all the work. {@link kestrel.engine.validator.BlockAuthor} asks for a block
  * when it is a key's turn, and seals it. {@link kestrel.engine.validator.Voter} prevotes as soon as
  * it has a valid block to vote for, and precommits as soon as the prevotes agree. It waits for
- * timers only after rounds that finalized nothing. Read those first.
+ * timers only after rounds that finalized nothing. Read those first. Just before a key's slot,
+ * {@code WordSender} also tells the other authors whether the key is able to make its block (B8.1).
  *
  * <p>Nothing is signed here. {@link kestrel.engine.validator.WriteSequencer} gives the orders to a
  * {@link kestrel.engine.validator.KeyHolder}, after the disk has all that the vote depends on. The

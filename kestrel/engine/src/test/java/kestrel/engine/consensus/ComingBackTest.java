@@ -159,7 +159,7 @@ class ComingBackTest {
   }
 
   @Test
-  void aFaultyMemberThatClaimsALaterRoundStopsNoSeal() {
+  void aFaultyMemberThatNamesALaterRoundStopsNoSeal() {
     Story story = new Story(4, 0);
     story.restart();
 

@@ -59,6 +59,11 @@ class SharedKeysTest {
     public void beforeRules() {}
 
     @Override
+    public boolean servesOneNode() {
+      return false;
+    }
+
+    @Override
     public boolean isReading() {
       return false;
     }

@@ -67,7 +67,7 @@ class AddressBookTest {
   }
 
   @Test
-  void aPeerThatClaimsTheBootNodesAddressDoesNotKeepItFromBeingDialled() {
+  void aPeerThatNamesTheBootNodesAddressDoesNotKeepItFromBeingDialled() {
     PeerId peer = bench.connect(PeerStory.identity(1), false);
     bench.take(Effect.Dial.class);
     bench.hear(peer, new Hello(Hello.VERSION, bench.genesis.hash(), "", "boot:1", List.of()));

@@ -60,7 +60,7 @@ class ConflictWatchTest {
   }
 
   @Test
-  void aPeerThatClaimsAnotherChainIsAskedFurtherAndFurtherBack() {
+  void aPeerThatNamesAnotherChainIsAskedFurtherAndFurtherBack() {
     hear(new Status(rival.id(), rival.id(), new Position(FIRST_SET + 1, 1)));
     handle(new Event.Tick(), consensus());
     assertThat(asked)

@@ -341,6 +341,11 @@ public final class RemoteKeys implements KeyHolder {
   }
 
   @Override
+  public boolean servesOneNode() {
+    return false;
+  }
+
+  @Override
   public boolean isReading() {
     return claims.isReading();
   }
