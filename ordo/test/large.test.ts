@@ -9,7 +9,9 @@ import { Chain } from "../src/chain/chain.js";
 import { ChainStore } from "../src/chain/store.js";
 import { ZERO_HASH } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
-import { CODE } from "../src/core/sandbox/overlay.js";
+import { Meter } from "../src/core/sandbox/meter.js";
+import { CODE, NEXT_CODE } from "../src/core/sandbox/overlay.js";
+import { Program } from "../src/core/sandbox/program.js";
 import { REPOSITORY, STACK_OPTION } from "./process.js";
 import { FULL_PRESET, writeGenesis } from "./program.js";
 import { stored } from "./replay.js";
@@ -35,4 +37,27 @@ test("frames that fill P10's stack are no local fault on another thread", async 
     await assert.doesNotReject(new Chain(store).build(order, []));
     await store.database.close();
   }
+});
+
+test("another thread compiles a scheduled program, and passes over what is none", async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "ordo-large-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  const [old, next] = [4, 5].map((it) =>
+    readFileSync(join(REPOSITORY, `runtime/released/tessera-v${it}.wasm`)),
+  );
+  const metering = context.mock.method(Meter.prototype, "write");
+  for (const [index, scheduled] of [Buffer.of(1), next.subarray(0, 999), next].entries()) {
+    const genesis = join(folder, `genesis-${index}`);
+    const pairs = new Map([[CODE.toString("hex"), old]]).set(NEXT_CODE.toString("hex"), scheduled);
+    writeGenesis(genesis, FULL_PRESET, [member(0).key], pairs);
+    const options = { durable: false, executedBy: ZERO_HASH };
+    const store = await ChainStore.open(join(folder, `chain-${index}`), genesis, options);
+    const chain = new Chain(store);
+    const jobs = context.mock.method(chain.executing, "run");
+    for (const _ of [1, 2]) await chain.compileAhead(store.genesis);
+    await store.database.close();
+    assert.equal(jobs.mock.callCount(), Number(scheduled === next));
+  }
+  assert.ok(Program.of(next).compiled);
+  assert.equal(metering.mock.callCount(), 0);
 });

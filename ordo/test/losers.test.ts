@@ -99,6 +99,54 @@ async function start(context: TestContext) {
   return { node, store, chain, build, bare, give, fork, valid, entriesOf, storedEntries };
 }
 
+/** Each import waits until it is let go on. */
+function holdImports(context: TestContext, { chain, executor }: Node) {
+  const judgeUnless = chain.judgeUnless.bind(chain);
+  let goOn = () => {};
+  context.mock.method(chain, "judgeUnless", async (...input: Parameters<typeof judgeUnless>) => {
+    await new Promise<void>((resolve) => (goOn = resolve));
+    return judgeUnless(...input);
+  });
+  return async () => {
+    executor.startNext();
+    goOn();
+    await executor.job;
+    executor.startNext();
+  };
+}
+
+test("the import of a loser gives way to a new head, but only once", async (context) => {
+  const { node, chain, build } = await start(context);
+  const [loser, fourth] = [await build(chain[1], 1), await build(chain[3], 0)];
+  const fifth = await build(fourth.header, 0);
+  const statuses = () => [loser, fourth, fifth].map((it) => node.tree.get(it.header.hash)?.status);
+  const finishImport = holdImports(context, node);
+  node.blocks.add(loser.header, loser.body);
+  node.executor.startNext();
+  node.blocks.add(fourth.header, fourth.body);
+  node.tree.get(fourth.header.hash)!.isBacked = true;
+  await finishImport();
+  await finishImport();
+  assert.deepEqual(statuses(), ["whole", "valid", undefined]);
+  node.blocks.add(fifth.header, fifth.body);
+  node.tree.get(fifth.header.hash)!.isBacked = true;
+  await finishImport();
+  assert.deepEqual(statuses(), ["valid", "valid", "whole"]);
+  await finishImport();
+});
+
+test("an import ends once finality has ruled its block out", async (context) => {
+  const { node, store, chain, build } = await start(context);
+  const loser = await build(chain[1], 1);
+  const finishImport = holdImports(context, node);
+  node.blocks.add(loser.header, loser.body);
+  node.executor.startNext();
+  assert.equal(node.executor.importing?.header.hash, loser.header.hash);
+  node.tree.finalize(node.tree.get(chain[2].hash)!);
+  await finishImport();
+  assert.equal(store.isValid(loser.header.hash), false);
+});
+
 /** For a call that must wait for its block. Gives what answers it, if that does not come. */
 function afterWaiting(call: () => unknown): () => unknown {
   try {

@@ -16,11 +16,11 @@ import { askToValidate, validationIn, type Answer } from "../core/execution/vali
 import { witnessing } from "../core/execution/witness.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
-import { Overlay } from "../core/sandbox/overlay.js";
-import type { Outcome, Program } from "../core/sandbox/program.js";
+import { NEXT_CODE, Overlay } from "../core/sandbox/overlay.js";
+import { Program, type Outcome } from "../core/sandbox/program.js";
 import type { Steps } from "../steps.js";
 import type { Jobs } from "../threads/jobs.js";
-import { asBuffer } from "../threads/messages.js";
+import { asBuffer, type StopFlag } from "../threads/messages.js";
 import { Thread, unpacked } from "../threads/thread.js";
 import type { ChainStore } from "./store.js";
 
@@ -53,6 +53,8 @@ export class Chain {
   replays = 0;
   /** The second starts only if the first falls behind. */
   private readonly validating: Thread[];
+  /** The hash of the last program that was scheduled. */
+  private compiledAhead?: string;
   /** What the transactions of recent blocks used. */
   private readonly fuel = new Recent<number>(64);
   private readonly contexts = new Recent<Buffer>(4);
@@ -91,18 +93,23 @@ export class Chain {
 
   /** The same, but it stores nothing. */
   async judge(block: Block, author: Key, calls?: TracedCall[]): Promise<Verdict> {
+    return (await this.judgeUnless(undefined, block, author, calls))!;
+  }
+
+  /** Gives nothing if it is stopped before it has a verdict. */
+  async judgeUnless(
+    stop: StopFlag | undefined,
+    block: Block,
+    author: Key,
+    calls?: TracedCall[],
+  ): Promise<Verdict | undefined> {
     const { executing } = this;
     const parent = this.parentOf(block);
     const encoded = [block.header.bytes, encode(Body, block.body)] as const;
     const base = executing.baseOf(parent);
-    const { verdict, trace, replays } = await executing.run(
-      parent,
-      "judge",
-      base,
-      ...encoded,
-      author,
-      !!calls,
-    );
+    const judged = await executing.run(parent, "judge", base, ...encoded, author, !!calls, stop);
+    if (!judged) return undefined;
+    const { verdict, trace, replays } = judged;
     this.replays += replays;
     for (const call of trace ?? []) calls!.push(call);
     return verdict.verdict === "valid" ? validOf(verdict) : verdict;
@@ -132,6 +139,23 @@ export class Chain {
   /** For the same block. */
   makeHeadStart(parent: Header): Promise<void> {
     return this.executing.run(parent, "makeHeadStart", this.executing.baseOf(parent));
+  }
+
+  /**
+   * If that block's state has a program scheduled, one thread compiles it for all. The largest would
+   * otherwise hold up each of them for a second when it is enacted. It changes no verdict.
+   */
+  async compileAhead(at: Header): Promise<void> {
+    const next = this.store.state(at).find(NEXT_CODE)?.heldValue;
+    if (!next || next === this.compiledAhead) return;
+    this.compiledAhead = next;
+    const [compiling, base] = [this.validating.at(-1)!, this.executing.baseOf(at)];
+    const compiled = await compiling.run(at, "compileNext", base);
+    if (!compiled) return;
+    Program.of(this.store.state(at).get(NEXT_CODE)!).adopt(compiled);
+    for (const thread of [this.executing, ...this.validating.slice(0, -1)]) {
+      await thread.run(at, "adoptNext", base, compiled);
+    }
   }
 
   /** Gives each one's answer, and the time that it took. */

@@ -5,7 +5,7 @@ import { authors } from "../core/execution/schedule.js";
 import { drawMessages, drawOf } from "../core/execution/stake.js";
 import { type Draw, type Header } from "../core/codec/block.js";
 import type { Duty } from "../core/consensus/consensus.js";
-import { isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
+import { isInTheWay, isUndoubted, nextToExecute } from "../core/consensus/rationing.js";
 import type { TreeBlock } from "../core/consensus/tree-block.js";
 import type { BlockLimit } from "./block-limit.js";
 import type { Blocks } from "./blocks.js";
@@ -14,6 +14,7 @@ import type { Core } from "./core.js";
 import type { Divergence } from "./records.js";
 import { Rehearsal } from "./rehearsal.js";
 import type { Saying } from "./saying.js";
+import { newStopFlag, type StopFlag } from "../threads/messages.js";
 import { describe, report } from "../report.js";
 
 const LAGGING_UNITS = 2;
@@ -43,6 +44,9 @@ export class Executor {
   /** Settles when the block in hand is done. */
   job?: Promise<void>;
   importing?: TreeBlock;
+  private stop?: StopFlag;
+  /** Votes may need a block that has lost, so it gives way only once. */
+  private readonly stopped = new WeakSet<TreeBlock>();
   /** For how long, and since when, every job has been too slow. */
   private lateMillis = 0;
   private lateSince?: number;
@@ -64,7 +68,7 @@ export class Executor {
 
   startNext(): void {
     const { blocks, tree, consensus } = this.node;
-    if (this.job || consensus.diverged) return;
+    if (this.job || consensus.diverged) return this.stopImportIfDue();
     const isSearchDue = this.jobsSinceSearch > tree.live.size / SEARCHED_PER_JOB;
     if (isSearchDue && !blocks.dropLosers()) this.jobsSinceSearch = 0;
     const next = nextToExecute(consensus, this.ready);
@@ -85,6 +89,16 @@ export class Executor {
     if (!mayBuild || isNewHead) return false;
     this.run(this.build(duty));
     return true;
+  }
+
+  /** After a partition, a slow host takes seconds over each block of the side that has lost. */
+  private stopImportIfDue(): void {
+    const { importing: block, node, stop, stopped } = this;
+    if (!block || !stop) return;
+    const isLive = node.tree.live.get(block.header.hash) === block;
+    if (isLive && (stopped.has(block) || !isInTheWay(node.consensus, block, this.ready))) return;
+    stopped.add(block);
+    Atomics.store(stop, 0, 1);
   }
 
   /** Some of this work is for nothing, and only a validator's wait delays others. */
@@ -125,7 +139,7 @@ export class Executor {
    */
   startEarly(): void {
     const { consensus, told, tree } = this.node;
-    if (this.job || consensus.diverged) return;
+    if (this.job || consensus.diverged) return this.stopImportIfDue();
     const next = nextToExecute(consensus, this.ready);
     if (consensus.duty && consensus.duty.built === undefined) {
       const isInStep = told.head === tree.head.header && consensus.duty.parent === tree.head;
@@ -181,20 +195,27 @@ export class Executor {
 
   /** Returns the node's own result if it rejects the block. */
   async execute(header: Header): Promise<Divergence | undefined> {
+    return (await this.executeUnless(undefined, header))!.rejection;
+  }
+
+  /** Gives nothing if it is stopped before it has a verdict. */
+  private async executeUnless(stop: StopFlag | undefined, header: Header) {
     const { chain, pairing, store } = this.node;
     const block = { header, body: store.body(header.hash)! };
     let asDraft = pairing && (await pairing.drafts.verdictFor(header));
     // Its parent may have been dropped since, and stored anew in other pages (F10).
     const { address } = store.state(store.header(header.parentHash)!);
     if (asDraft?.verdict === "valid" && asDraft.baseAddress !== address) asDraft = undefined;
-    const verdict = asDraft ?? (await chain.judge(block, chain.authorOf(header)));
+    const verdict = asDraft ?? (await chain.judgeUnless(stop, block, chain.authorOf(header)));
+    if (!verdict) return undefined;
     if (verdict.verdict === "valid") {
       chain.keep(block, verdict);
-      return undefined;
+      return {};
     }
     report(`rejected ${describe(header)} by the rule ${verdict.rule}: ${verdict.reason}`);
     const { hash, number, stateRoot: headerRoot } = header;
-    return { hash, number, rule: verdict.rule, headerRoot, computedRoot: verdict.root ?? null };
+    const computedRoot = verdict.root ?? null;
+    return { rejection: { hash, number, rule: verdict.rule, headerRoot, computedRoot } };
   }
 
   private async import(block: TreeBlock): Promise<void> {
@@ -202,8 +223,11 @@ export class Executor {
     const startMillis = performance.now();
     // F11: this may be a final block's last copy, so it counts as valid only once it is on disk.
     const saved = this.node.store.flushBody(block.header.hash);
-    const [rejection] = await Promise.all([this.execute(block.header), saved]);
-    if (this.node.consensus.diverged) return;
+    this.stop = newStopFlag();
+    const [executed] = await Promise.all([this.executeUnless(this.stop, block.header), saved]);
+    this.stop = undefined;
+    if (!executed || this.node.consensus.diverged) return;
+    const { rejection } = executed;
     if (rejection) this.rejections.set(block, rejection);
     else this.imported("imported", block.header, Math.round(performance.now() - startMillis));
     this.node.tree.add(block.header, rejection ? "rejected" : "valid");

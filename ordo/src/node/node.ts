@@ -4,6 +4,7 @@
  */
 
 import type { Draft, Verdict } from "../core/execution/execution.js";
+import { orDropped } from "../chain/states.js";
 import { Pruning } from "../chain/pruning.js";
 import type { ChainStore } from "../chain/store.js";
 import type { Body, Challenge, Hash, Header, Key, UnsealedHeader } from "../core/codec/block.js";
@@ -93,6 +94,7 @@ export class Node extends Core {
 
   private readonly warnedAtTimer = new Map<Key, number>();
   private state: "new" | "running" | "stopped" = "new";
+  private compiling = Promise.resolve();
   private firing?: Promise<void>;
   private hasInput = false;
   private isInEffect = false;
@@ -166,6 +168,7 @@ export class Node extends Core {
     this.pool.arrivals.stop();
     await this.firing;
     await this.executor.job;
+    await this.compiling;
     await this.accepted.review.stop();
     await this.pruning.stop();
     await this.keepers.noted;
@@ -324,6 +327,8 @@ export class Node extends Core {
       report(`finalized ${describe(told.finalized)} ${when}`);
       this.emit("finalized", enacted, justification);
       this.pruning.beginIfDue();
+      const { finalized } = told;
+      this.compiling = this.compiling.then(() => this.chain.compileAhead(finalized)).catch(orDropped);
     }
     this.reportChanges();
     this.reports.review();

@@ -13,13 +13,15 @@ import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
 import { askToValidate, validationIn } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
-import { Overlay } from "../core/sandbox/overlay.js";
+import { flawIn } from "../core/sandbox/module.js";
+import { NEXT_CODE, Overlay } from "../core/sandbox/overlay.js";
+import { Program } from "../core/sandbox/program.js";
 import { finish, type Steps } from "../core/steps.js";
 import type { Update } from "../core/trie/edit.js";
 import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
 import { asBuffer, sharedClock } from "./messages.js";
-import type { Authorship, Base, Packed, Setup } from "./messages.js";
+import type { Authorship, Base, Packed, StopFlag, Setup } from "./messages.js";
 
 /** For each transaction: before any block has been timed, and at most, so that one pause shrinks no block much. */
 const [FIRST_ENDING_MILLIS, MAX_ENDING_MILLIS] = [0.05, 0.25];
@@ -71,8 +73,19 @@ export class Jobs {
     this.substitutes = readSubstitutes(setup.substitutes, fromHex);
   }
 
-  /** X3. It runs ahead of the threads that check signatures, and again if one proves bad. */
-  judge(base: Base, headerBytes: Uint8Array, body: Uint8Array, author: Key, isTraced: boolean) {
+  /**
+   * X3. It runs ahead of the threads that check signatures, and again if one proves bad.
+   * It gives nothing if it is stopped in time.
+   */
+  judge(
+    base: Base,
+    headerBytes: Uint8Array,
+    body: Uint8Array,
+    author: Key,
+    isTraced: boolean,
+    stop?: StopFlag,
+  ) {
+    const isStopped = () => !!stop && Atomics.load(stop, 0) === 1;
     const block = { header: headerIn(headerBytes), body: bodyIn(body) };
     const { slot, draw } = block.header;
     const authorship = { slot, author, draw };
@@ -81,6 +94,7 @@ export class Jobs {
       for (const _ of block.body) {
         const step = steps.next();
         if (step.done) return step.value;
+        if (isStopped()) return undefined;
       }
       return this.timingEnd(steps, block.body.length);
     };
@@ -90,7 +104,10 @@ export class Jobs {
       ? { ...this.setting(base, authorship), trace }
       : { ...this.rehearsedSetting(base, authorship), assumed };
     let verdict = run(setting);
-    if (!assumed.every(({ isValid }) => isValid)) verdict = run(this.setting(base, authorship));
+    if (verdict && !assumed.every((it) => !isStopped() && it.isValid)) {
+      verdict = isStopped() ? undefined : run(this.setting(base, authorship));
+    }
+    if (!verdict) return undefined;
     const replays = setting.recordings?.replays ?? 0;
     return {
       verdict: verdict.verdict === "valid" ? this.packed(verdict) : verdict,
@@ -210,6 +227,16 @@ export class Jobs {
           : validationIn(askToValidate(asked, transaction));
       return { answer, millis: -lastMillis + (lastMillis = performance.now()) };
     });
+  }
+
+  /** The program that a block has scheduled (H4). A genesis may have anything there. */
+  compileNext(base: Base): WebAssembly.Module | undefined {
+    const code = this.stateAt(base).state.get(NEXT_CODE)!;
+    return flawIn(code) ? undefined : Program.of(code).compiled;
+  }
+
+  adoptNext(base: Base, compiled: WebAssembly.Module): void {
+    Program.of(this.stateAt(base).state.get(NEXT_CODE)!).adopt(compiled);
   }
 
   /** For pruning, which gives a thread one pass. It skips what the state shares with one `marked`. */

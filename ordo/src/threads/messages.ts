@@ -26,6 +26,10 @@ export type Authorship = { slot: number; author: Key; draw?: Draw };
 
 export type Packed = { numbers: number[]; lengths: number[]; bytes: Uint8Array<ArrayBuffer> };
 
+/** Holds 1 once the node no longer wants a job's answer. */
+export type StopFlag = Int32Array;
+export const newStopFlag = (): StopFlag => new Int32Array(new SharedArrayBuffer(4));
+
 export interface Request {
   job: string;
   input: unknown[];

@@ -63,6 +63,14 @@ export function nextToExecute(node: Consensus, ready: TreeBlock[]): TreeBlock | 
   );
 }
 
+/** Whether a block in execution holds up one that would become the head, and itself leads to none. */
+export function isInTheWay(node: Consensus, block: TreeBlock, ready: TreeBlock[]): boolean {
+  const { tree } = node;
+  const isBetter = ({ header }: TreeBlock) => tree.isBetter(header, tree.head.header);
+  const next = isBetter(block) ? undefined : nextToExecute(node, ready);
+  return !!next && isBetter(next) && !tree.isEarly(next) && !leadingBlocks(node).has(block);
+}
+
 /** By the authors' first blocks among it and its descendants, of which a faulty author has few. */
 function heaviest({ tree, slot, slots }: Consensus, blocks: TreeBlock[]): TreeBlock | undefined {
   if (blocks.length < 2) return blocks.at(0);

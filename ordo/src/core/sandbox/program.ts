@@ -24,8 +24,7 @@ export class Program {
   /** The same for the same code. */
   readonly id: string;
   readonly module: Module;
-  /** Only once it is called: a node often wants no more than its exports or sections. */
-  private compiled: WebAssembly.Module | undefined;
+  private metered: WebAssembly.Module | undefined;
   private machine: Machine | undefined;
 
   /** Throws unless the code is a valid program. */
@@ -49,10 +48,19 @@ export class Program {
     this.module = new Module(code);
   }
 
+  /** Only once it is asked for: a node often wants no more than its exports or sections. */
+  get compiled(): WebAssembly.Module {
+    return (this.metered ??= new WebAssembly.Module(new Meter(this.module).write()));
+  }
+
+  /** What another thread has compiled from the same code. */
+  adopt(compiled: WebAssembly.Module): void {
+    this.metered ??= compiled;
+  }
+
   call(call: Call): Outcome {
     const entry = this.module.entries.get(call.entry);
     if (entry === undefined) throw new Error(`the program has no entry ${call.entry}`);
-    this.compiled ??= new WebAssembly.Module(new Meter(this.module).write());
     const machine = (this.machine ??= new Machine(this.module, this.compiled, HOST_FUNCTIONS));
     const checkpoint = call.state.checkpoint();
     try {
