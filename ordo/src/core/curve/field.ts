@@ -12,7 +12,7 @@ function power(base: bigint, exponent: bigint): bigint {
 }
 
 export const D = P - ((121665n * power(121666n, P - 2n)) % P);
-export const ROOT_OF_MINUS_ONE = power(2n, (P - 1n) / 4n);
+const ROOT_OF_MINUS_ONE = power(2n, (P - 1n) / 4n);
 
 /** The x and y of an encoded point, as E7 decodes it (RFC 8032, 5.1.3). Nothing if it is off the curve. */
 export function coordinatesOf(point: Buffer): [bigint, bigint] | undefined {
