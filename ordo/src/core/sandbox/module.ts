@@ -243,10 +243,14 @@ function readSegmentOffset(reader: WasmReader): number {
   return readConstant(reader, I32) >>> 0;
 }
 
-/** Why the code is not a valid program, if it is not. */
+/** A program is stored once when it is scheduled, and again when it is enacted. */
+let lastSound: { code: Buffer; version: Module["version"] } | undefined;
+
+/** Why the code is not a valid program, if it is not. It must not change afterwards. */
 export function flawIn(code: Buffer, versions = VERSIONS): string | undefined {
+  if (lastSound?.code.equals(code) && versions.includes(lastSound.version)) return undefined;
   try {
-    new Module(code, versions);
+    lastSound = { code, version: new Module(code, versions).version };
     return undefined;
   } catch (error) {
     if (error instanceof DecodeError) return error.message;
