@@ -231,7 +231,8 @@ export class Node extends Core {
 
   /** Listeners take longer over a new head than a good disk over the vote for it, so that goes first. */
   private publishAround(effect: Effect): Promise<unknown> {
-    const isOfVote = effect.type === "saveRounds" || (effect.type === "saveLogs" && this.publishing);
+    const isOfVote =
+      effect.type === "saveRounds" || (effect.type === "saveLogs" && this.publishing);
     if (isOfVote && this.told.finalized === this.tree.finalized.header) {
       this.saying.noteVerdicts();
       this.publishing ??= setTimeout(() => this.publish(), PUBLISH_WITHIN_MILLIS);
@@ -333,7 +334,9 @@ export class Node extends Core {
       this.emit("finalized", enacted, justification);
       this.pruning.beginIfDue();
       const { finalized } = told;
-      this.compiling = this.compiling.then(() => this.chain.compileAhead(finalized)).catch(orDropped);
+      this.compiling = this.compiling
+        .then(() => this.chain.compileAhead(finalized))
+        .catch(orDropped);
     }
     this.reportChanges();
     this.reports.review();
