@@ -507,8 +507,7 @@ class FetchingTest {
 
   @ParameterizedTest
   @CsvSource({"1000, 1500", "2, 6000"})
-  void aPeerThatAnswersNothingOfTheHeadThatItNamesIsLeftAloneForAWhile(
-      long head, long restMillis) {
+  void aPeerThatAnswersNothingOfTheHeadThatItNamesIsLeftAloneForAWhile(long head, long restMillis) {
     story.hear(
         peer, new Status(new BlockId(Hash.ZERO, head), story.genesis.id(), story.firstRound));
 

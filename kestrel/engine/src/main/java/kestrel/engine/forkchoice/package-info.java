@@ -32,15 +32,15 @@
  * one of the lower slot, the lower rank and the lower hash. The order of arrival never counts, so
  * two nodes that have the same blocks do not stay on rivals. A block is passed over while it is
  * <i>early</i>, that is before its author's turn has come. Otherwise an author could win by sealing
- * for a future slot. 
+ * for a future slot.
  *
  * <h2>Whose turn it is</h2>
  *
- * <p>Waiting out a dead author's turn would cost most of a short slot. So just before a slot each of
- * its authors sends a <i>word</i>, which says whether it is able to make its block in time ({@code
- * WordPool}, {@code ImportPace}). {@link kestrel.engine.forkchoice.AuthorTurns} puts those that are
- * able first, and goes by recent votes for a key that never speaks (B8). Nodes may differ on that
- * order. It decides only when a block stops being early, and never whether it is valid.
+ * <p>Waiting out a dead author's turn would cost most of a short slot. So just before a slot each
+ * of its authors sends a <i>word</i>, which says whether it is able to make its block in time
+ * ({@code WordPool}, {@code ImportPace}). {@link kestrel.engine.forkchoice.AuthorTurns} puts those
+ * that are able first, and goes by recent votes for a key that never speaks (B8). Nodes may differ
+ * on that order. It decides only when a block stops being early, and never whether it is valid.
  *
  * <h2>Time</h2>
  *

@@ -32,12 +32,12 @@
  *
  * <h2>Mesh and trees</h2>
  *
- * <p>All of the above is the <i>mesh</i>. It needs no structure, and so survives any peer. But among
- * hundreds of validators a vote then passes through whoever lies on the way, busy or not. So the
- * package {@code trees} gives each node a few parents and children, and the same classes push along
- * those links without being asked: votes, and small transactions whole ({@code TransactionStream}).
- * A node that is <i>fed</i> so wants little of its other peers. It keeps a few as witnesses, and
- * wants the whole mesh again as soon as its round stands still.
+ * <p>All of the above is the <i>mesh</i>. It needs no structure, and so survives any peer. But
+ * among hundreds of validators a vote then passes through whoever lies on the way, busy or not. So
+ * the package {@code trees} gives each node a few parents and children, and the same classes push
+ * along those links without being asked: votes, and small transactions whole ({@code
+ * TransactionStream}). A node that is <i>fed</i> so wants little of its other peers. It keeps a few
+ * as witnesses, and wants the whole mesh again as soon as its round stands still.
  *
  * <h2>Whom to believe</h2>
  *
