@@ -60,7 +60,10 @@ export class Seeking {
   private lastKeeper?: Peer;
 
   constructor(
-    private readonly node: Pick<Node, "on" | "accepted" | "config" | "consensus" | "keepers">,
+    private readonly node: Pick<
+      Node,
+      "on" | "accepted" | "config" | "consensus" | "keepers" | "pool"
+    >,
     private readonly peers: Pick<Peers, "on" | "connected" | "insistOn" | "isBootNode">,
   ) {
     const { accepted, config, keepers } = node;
@@ -271,7 +274,7 @@ export class Seeking {
   }
 
   private send(peer: Peer, wanted: Search[], now: number): void {
-    const { accepted, keepers } = this.node;
+    const { accepted, keepers, pool } = this.node;
     const admitted = this.standingOf(peer).backlog.admit(wanted, now);
     for (const search of admitted) {
       search.asked.push(peer);
@@ -279,7 +282,10 @@ export class Seeking {
       search.asks++;
       this.unasked.delete(search);
     }
-    for (const transactions of batches(admitted.map(({ kept }) => accepted.table.read(kept)))) {
+    const all = admitted.map(
+      ({ kept }) => pool.entry(kept.hash)?.transaction ?? accepted.table.read(kept),
+    );
+    for (const transactions of batches(all)) {
       if (peer.isClogged) return;
       peer.send({ type: "keepFor", name: keepers.name, transactions });
     }
