@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
@@ -58,7 +59,20 @@ public final class Cluster implements Supplier<Map<String, Object>> {
 
   /** What a node that is to stay a leaf is told of its ticks, on top of the truth (N17). */
   long latenessOf(int index) {
-    return index * 37 % 100 < conditions.leafPercent ? params.gossipMillis() / 50 : 0;
+    return staysLeaf(index) ? params.gossipMillis() / 50 : 0;
+  }
+
+  /** What one transaction of this slot's block costs the node. */
+  long executeMicros(int index, long slot, boolean isBuilding) {
+    if (conditions.leafExecuteMicros == 0 || !staysLeaf(index)) {
+      return conditions.executeMicros;
+    }
+    double luck = new SplittableRandom(slot << 16 | index).nextGaussian(0, 0.4);
+    return Math.round(conditions.leafExecuteMicros * Math.exp(luck) * (isBuilding ? 1.5 : 1));
+  }
+
+  private boolean staysLeaf(int index) {
+    return index * 37 % 100 < conditions.leafPercent;
   }
 
   static Address addressOf(int index) {

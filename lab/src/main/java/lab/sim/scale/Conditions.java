@@ -56,6 +56,18 @@ final class Conditions {
   int leafPercent = 0;
 
   @Option(
+      names = "--execute-micros",
+      description = "What importing a transaction takes, and what building with one does.")
+  long executeMicros = 40;
+
+  @Option(
+      names = "--leaf-execute-micros",
+      description =
+          "The same for the nodes of --leaf-percent, on average. It varies from block to block,"
+              + " and building takes half as long again. With 0 they are like the others.")
+  long leafExecuteMicros = 0;
+
+  @Option(
       names = "--roots",
       description =
           "What every root does wrong, from the first measured slot: ${COMPLETION-CANDIDATES}.")
@@ -105,6 +117,7 @@ final class Conditions {
         && idleSlots >= 0
         && idleSlots < warmupSlots
         && maxPeers >= 3
+        && Math.min(executeMicros, leafExecuteMicros) >= 0
         && cores > 0
         && (fullNodes > 0 || !viaFullNodes)
         && (slotMillis == null || slotMillis >= 60)

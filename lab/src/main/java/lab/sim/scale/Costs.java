@@ -11,8 +11,6 @@ final class Costs {
   static final long HANDLE_KIB = 30;
   static final long VALIDATE_TRANSACTION = 100;
   static final long EXECUTE_BLOCK = 10_000;
-  static final long EXECUTE_TRANSACTION = 40;
-  static final long BUILD_TRANSACTION = 40;
   static final long SYNC = 3000;
 
   /** A frame, a TLS record, TCP and IP. */

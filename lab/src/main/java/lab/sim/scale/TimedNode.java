@@ -308,7 +308,7 @@ final class TimedNode implements Reasons {
 
   private void store(Block block) {
     chain.store(block);
-    sampleSinceSlot("ms to hold a block", block.header());
+    sampleSinceSlot("ms to hold a block", block.header().slot());
     if (cluster.isMeasured(block.header().slot())) {
       meter.sample("hops of a block", hopsOf(block.header()));
     }
@@ -328,7 +328,7 @@ final class TimedNode implements Reasons {
     if (more > 0 && timeline.now() < deadlineMicros) {
       processor.run(
           Worker.BUILD,
-          more * Costs.BUILD_TRANSACTION,
+          more * cluster.executeMicros(index, build.slot(), true),
           () -> include(build, candidates, taken + more, deadlineMicros));
       return;
     }
@@ -344,6 +344,7 @@ final class TimedNode implements Reasons {
             build.rank(),
             null);
     built.add(header.bodyRoot());
+    sampleSinceSlot("ms to build", build.slot());
     if (cluster.isMeasured(build.slot())) {
       for (Transaction each : body.transactions()) {
         meter.sample(
@@ -359,7 +360,7 @@ final class TimedNode implements Reasons {
     long unpooled = transactions.stream().filter(each -> !pool.contains(each)).count();
     long micros =
         Costs.EXECUTE_BLOCK
-            + transactions.size() * Costs.EXECUTE_TRANSACTION
+            + transactions.size() * cluster.executeMicros(index, header.slot(), false)
             + unpooled * Costs.VALIDATE_TRANSACTION;
     processor.run(
         Worker.IMPORT,
@@ -383,7 +384,7 @@ final class TimedNode implements Reasons {
   private void finalizeBy(Effect.Finalize finalize) {
     chain.finalizeBy(finalize);
     for (Header header : finalize.chain()) {
-      sampleSinceSlot("ms to finality", header);
+      sampleSinceSlot("ms to finality", header.slot());
       meter.count("blocks finalized", 1);
       meter.count("transactions finalized", transactionsOf(header).size());
       for (Transaction transaction : transactionsOf(header)) {
@@ -400,9 +401,9 @@ final class TimedNode implements Reasons {
     return requireNonNull(chain.body(header.hash())).transactions();
   }
 
-  private void sampleSinceSlot(String what, Header header) {
-    if (cluster.isMeasured(header.slot())) {
-      meter.sample(what, timeline.now() / 1000 - cluster.params.slotStartMillis(header.slot()));
+  private void sampleSinceSlot(String what, long slot) {
+    if (cluster.isMeasured(slot)) {
+      meter.sample(what, timeline.now() / 1000 - cluster.params.slotStartMillis(slot));
     }
   }
 
