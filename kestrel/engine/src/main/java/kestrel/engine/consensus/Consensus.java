@@ -425,6 +425,7 @@ public final class Consensus implements SyncView, SyncInputs {
     hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
     words(signatures.words());
+    signatures.sealed().forEach(header -> pace.noteSealed(header.slot()));
     signatures.sealed().forEach(this::takeWhole);
   }
 

@@ -17,6 +17,7 @@ public final class ImportPace {
   private final SlotClock clock;
   private final Predicate<LiveBlock> isBacked;
   private final long slowMillis;
+  private final HeavySlots heavySlots;
 
   /** One bit for each of the last blocks that became valid, set if it was slow. */
   private int wereSlow;
@@ -26,11 +27,22 @@ public final class ImportPace {
     this.tree = tree;
     this.clock = clock;
     this.isBacked = isBacked;
+    this.heavySlots = new HeavySlots(params);
     this.slowMillis = Math.min(2 * params.slotMillis() / 5, params.gossipMillis() / 2);
   }
 
   public void noteValid(LiveBlock block) {
     wereSlow = (wereSlow << 1 | (isSlow(block) ? 1 : 0)) & ((1 << REMEMBERED_BLOCKS) - 1);
+    heavySlots.noteImported(block.header.slot(), clock.timerMillis() - block.wholeMillis);
+  }
+
+  public void noteSealed(long slot) {
+    heavySlots.noteOwn(slot);
+  }
+
+  /** Whether its keys should leave this slot to any other author that is able. */
+  public boolean givesWayIn(long slot) {
+    return heavySlots.callForGivingWay(slot, tree.head().header.slot());
   }
 
   public boolean keepsUp() {

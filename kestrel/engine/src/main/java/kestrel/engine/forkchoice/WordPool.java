@@ -61,6 +61,11 @@ public final class WordPool {
     return isNews;
   }
 
+  public boolean isAnotherAble(long slot) {
+    return saidFor(slot).entrySet().stream()
+        .anyMatch(word -> word.getValue() && !isOwn.test(word.getKey()));
+  }
+
   public void noteSetChanged(ValidatorSet set) {
     speakers.removeIf(key -> !set.contains(key));
   }

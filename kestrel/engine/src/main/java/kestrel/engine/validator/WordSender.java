@@ -41,9 +41,10 @@ public final class WordSender {
     LiveBlock head = tree.head();
     boolean isInTime =
         params.slotStartMillis(spokenSlot) - clock.nowMillis() >= params.unitMillis() / 5;
+    boolean givesWay = pace.givesWayIn(spokenSlot) && words.isAnotherAble(spokenSlot);
     for (Key author : words.authorsOf(spokenSlot, head)) {
       if (keys.find(author) instanceof LocalValidator own && own.voting) {
-        boolean isAble = isInTime && seals.mayAuthor(author, spokenSlot, head) && pace.keepsUp();
+        boolean isAble = isInTime && !givesWay && seals.mayAuthor(author, spokenSlot, head) && pace.keepsUp();
         keys.order(own, new SigningRequest.SignWord(author, spokenSlot, isAble));
       }
     }
@@ -52,8 +53,15 @@ public final class WordSender {
 
   /** On the slot clock. */
   public long dueMillis() {
-    long leadMillis = params.unitMillis() / 3;
-    return Math.max(params.slotStartMillis(nextSlot()) - leadMillis, params.slotStartMillis(0));
+    return Math.max(params.slotStartMillis(nextSlot()) - leadMillis(), params.slotStartMillis(0));
+  }
+
+  /** On short slots, a word from afar should reach those who wait to give way before they speak. */
+  private long leadMillis() {
+    if (pace.givesWayIn(nextSlot()) && !words.isAnotherAble(nextSlot())) {
+      return params.unitMillis() / 4;
+    }
+    return params.slotsIn(1) > 1 ? 2 * params.unitMillis() / 5 : params.unitMillis() / 3;
   }
 
   private long nextSlot() {
