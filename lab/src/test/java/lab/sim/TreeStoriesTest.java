@@ -22,7 +22,7 @@ class TreeStoriesTest {
     assertThat(report)
         .containsKeys("validators that end as ROOT", "validators that end as HUB")
         .containsEntry("transactions not finalized", 0);
-    assertThat((Double) figure(report, "fed")).as("most").isGreaterThan(0.5);
+    assertThat((Double) figure(report, "fed")).isGreaterThan(0.8);
     assertThat(figure(report, "parents lost: LATE")).isNull();
   }
 
@@ -34,6 +34,15 @@ class TreeStoriesTest {
     assertThat(figure(report, "parents lost: LATE")).isNotNull();
     Map<?, ?> finality = (Map<?, ?>) requireNonNull(figure(report, "ms to finality"));
     assertThat((Long) finality.get("p50")).as("the mesh alone takes about 320").isLessThan(400);
+  }
+
+  @Test
+  void hubsWhoseRootsStallKeepTheirChildren() {
+    Map<String, Object> report = play(" --roots STALL --leaf-percent 60");
+
+    assertThat(report).containsEntry("transactions not finalized", 0);
+    assertThat(report).containsKey("validators that end as HUB");
+    assertThat(figure(report, "parents lost: WITHDREW")).isNull();
   }
 
   private static Map<String, Object> play(String more) {

@@ -46,6 +46,7 @@ public final class Load {
   }
 
   private static final int LAGGING_UNITS = 2;
+  private static final int BUSY_UNITS = 4;
   private static final long LEAST_SLOW_MILLIS = 100;
   private static final List<Level> LEVELS = List.of(Level.values());
 
@@ -62,6 +63,9 @@ public final class Load {
 
   /** When an import, or the queue, was last seen to be slow. */
   private long slowMillis = Long.MIN_VALUE;
+
+  /** When it last stored a block that was more than half full. */
+  private long largeMillis = Long.MIN_VALUE;
 
   /** Whether both the node's own work and finality were late when it last judged. */
   private boolean isLate;
@@ -126,7 +130,15 @@ public final class Load {
     return !fullBlocks.containsKey(context.consensus.head().hash());
   }
 
+  /** Whether short slots are so full that every node's threads queue, whichever way votes go. */
+  public boolean isChainBusy() {
+    return context.params.slotsIn(1) > 1 && largeMillis > context.now() - context.units(BUSY_UNITS);
+  }
+
   public void stored(Block block) {
+    if (2L * block.body().size() > context.params.maxTransactions()) {
+      largeMillis = context.now();
+    }
     blockLimit.stored(block);
     noteUse(block.hash(), block.body().size(), context.params.maxTransactions());
     noteUse(block.hash(), block.body().encodedLength(), context.params.maxBodyBytes());

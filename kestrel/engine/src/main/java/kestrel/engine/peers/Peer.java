@@ -134,6 +134,11 @@ public final class Peer {
     return roundTrip.isWithin(Pings.NEAR_MILLIS);
   }
 
+  /** N17: the connection would be closed if the trees had no use for it. */
+  public boolean isOnlyForTrees() {
+    return standing == Standing.FOR_TREES;
+  }
+
   public boolean hasStatus() {
     return status != null;
   }

@@ -42,8 +42,9 @@ final class Fitness {
             && context.consensus.areKeysAtWork()
             && !context.consensus.isDiverged();
     long periodMicros = 1000 * context.params.gossipMillis();
+    long tooLongMicros = periodMicros / (context.load.isChainBusy() ? 10 : 25);
     boolean isStrained =
-        context.load.level() == Load.Level.BEHIND || context.load.waitMicros() >= periodMicros / 25;
+        context.load.level() == Load.Level.BEHIND || context.load.waitMicros() >= tooLongMicros;
     strainedUnits = isStrained ? Math.min(STRAINED_UNITS, strainedUnits + 1) : 0;
     soundUnits =
         isAble && !isStrained && !context.load.isShedding()

@@ -83,7 +83,8 @@ final class ParentJudge {
     BitSet its = peer.membersIn(context.currentSet());
     its.and(BitSet.valueOf(message.included()));
     if (!its.isEmpty() && sampled.add(peer)) {
-      long dueMillis = context.now() + context.params.gossipMillis() / 5;
+      int fifths = context.load.isChainBusy() ? 2 : 1;
+      long dueMillis = context.now() + fifths * context.params.gossipMillis() / 5;
       samples.add(new Sample(ballot, its.nextSetBit(0), dueMillis));
     }
   }
@@ -110,7 +111,7 @@ final class ParentJudge {
       conduct.heardMillis = parent.heardMillis;
       if (conduct.silentBeats >= SILENT_BEATS && !isBusy && isAnyHeardSince(parent.heardMillis)) {
         parents.drop(parent, ParentLoss.SILENT);
-      } else if (hasRoundEnded && isLateAgain(conduct)) {
+      } else if (hasRoundEnded && isLateAgain(conduct) && parents.canSpare(parent)) {
         parents.drop(parent, ParentLoss.LATE);
       }
     }
@@ -178,7 +179,8 @@ final class ParentJudge {
         && !context.load.limitsIntake()
         && context.load.blocksHaveRoom()
         && arrivals.fetched() >= LEAST_FETCHED_TRANSACTIONS
-        && 3 * arrivals.fetched() > arrivals.all()) {
+        && 3 * arrivals.fetched() > arrivals.all()
+        && parents.canSpare(first)) {
       parents.drop(first, ParentLoss.LEFT_OUT);
     }
     countedMillis = context.now();

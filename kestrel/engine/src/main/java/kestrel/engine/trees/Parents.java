@@ -53,6 +53,16 @@ final class Parents {
     return !(asked(share) instanceof Peer peer && (!needsRoot || peer.tree.role == Role.ROOT));
   }
 
+  /**
+   * A hub that dropped a root with none to take its place would send all its children to the mesh.
+   * It does better to use the mesh itself, and go on giving.
+   */
+  boolean canSpare(Peer parent) {
+    return context.place.children() == 0
+        || (all().size() > 1
+            && (!parent.tree.isFirstParent() || !offering(Portion.ALL, Role.ROOT).isEmpty()));
+  }
+
   /** Notes who has begun or ceased to give. */
   void review() {
     for (Peer peer : context.peers()) {

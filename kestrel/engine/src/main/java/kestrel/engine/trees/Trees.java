@@ -160,11 +160,16 @@ public final class Trees {
     roster.closeIdleTreeLinks();
   }
 
-  /** The mesh then takes one hop, and nothing is quicker. */
+  /**
+   * The mesh then takes one hop, and nothing is quicker. Peers that came for the trees do not count,
+   * or a root would step down for having children.
+   */
   private boolean isQuorumAtHand() {
     ValidatorSet set = context.currentSet();
     BitSet near = context.ownMembers();
-    context.peers().forEach(peer -> near.or(peer.membersIn(set)));
+    context.peers().stream()
+        .filter(peer -> !peer.isOnlyForTrees())
+        .forEach(peer -> near.or(peer.membersIn(set)));
     return near.cardinality() >= set.threshold();
   }
 
