@@ -3,6 +3,7 @@ package kestrel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.protocol.block.RankedTransaction;
@@ -85,6 +86,20 @@ class LeafTest {
     story.pass(150);
 
     assertThat(others).allMatch(peer -> !toldTo(peer).isQuiet() && wantedOf(peer).offers());
+  }
+
+  @Test
+  void oneMemberWithManyConnectionsIsOneWitness() {
+    PeerId voter = story.peer(CLIENT, PeerStory.identity(2), null, story.members.get(1));
+    List<PeerId> clones =
+        IntStream.range(20, 26)
+            .mapToObj(i -> story.peer(CLIENT, PeerStory.identity(i), null, story.members.get(1)))
+            .toList();
+    PeerId honest = other(1);
+    beFed(voter);
+
+    assertThat(clones).filteredOn(peer -> !toldTo(peer).isQuiet()).hasSizeLessThan(2);
+    assertThat(toldTo(honest).isQuiet()).isFalse();
   }
 
   @Test

@@ -268,9 +268,11 @@ public final class Trees {
               || !peer.relays()
               || peer.isQuiet()
               || peer.tree.isInUse()
-              || witnesses.contains(peer));
+              || witnesses.stream().anyMatch(witness -> areOneParty(witness, peer)));
       while (witnesses.size() < WITNESSES && !others.isEmpty()) {
-        witnesses.addLast(others.remove(context.random.nextInt(others.size())));
+        Peer drawn = context.pick(others);
+        witnesses.addLast(drawn);
+        others.removeIf(peer -> areOneParty(drawn, peer));
       }
     }
     boolean isChanged = false;
@@ -279,6 +281,12 @@ public final class Trees {
       peer.tree.isWitness = witnesses.contains(peer);
     }
     return isChanged;
+  }
+
+  /** A member can open any number of connections, and must not be every witness by that. */
+  private boolean areOneParty(Peer one, Peer other) {
+    ValidatorSet set = context.currentSet();
+    return one.equals(other) || one.membersIn(set).intersects(other.membersIn(set));
   }
 
   /** Returns whether the link has changed. */
