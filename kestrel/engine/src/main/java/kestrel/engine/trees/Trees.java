@@ -161,8 +161,8 @@ public final class Trees {
   }
 
   /**
-   * The mesh then takes one hop, and nothing is quicker. Peers that came for the trees do not count,
-   * or a root would step down for having children.
+   * The mesh then takes one hop, and nothing is quicker. Peers that came for the trees do not
+   * count, or a root would step down for having children.
    */
   private boolean isQuorumAtHand() {
     ValidatorSet set = context.currentSet();

@@ -44,7 +44,8 @@ public final class WordSender {
     boolean givesWay = pace.givesWayIn(spokenSlot) && words.isAnotherAble(spokenSlot);
     for (Key author : words.authorsOf(spokenSlot, head)) {
       if (keys.find(author) instanceof LocalValidator own && own.voting) {
-        boolean isAble = isInTime && !givesWay && seals.mayAuthor(author, spokenSlot, head) && pace.keepsUp();
+        boolean isAble =
+            isInTime && !givesWay && seals.mayAuthor(author, spokenSlot, head) && pace.keepsUp();
         keys.order(own, new SigningRequest.SignWord(author, spokenSlot, isAble));
       }
     }
