@@ -305,7 +305,7 @@ public final class Consensus extends ConsensusView implements SyncInputs {
     hear(hold(signatures.cast(), true));
     heartbeats(signatures.heartbeats());
     words(signatures.words());
-    signatures.sealed().forEach(header -> pace.noteSealed(header.slot()));
+    signatures.sealed().forEach(header -> parts.pace.noteSealed(header.slot()));
     signatures.sealed().forEach(this::takeWhole);
   }
 
