@@ -95,6 +95,14 @@ test("it takes near hubs that have proved keys, before roots", (context) => {
   assert.deepEqual(shares(), [0, 0, 0, 2, 1]);
 });
 
+test("no two witnesses have proved the same key", (context) => {
+  const { all, pass } = start(context, HUB, HUB, ...Array<object>(8).fill({}));
+  for (const peer of all.slice(2)) peer.origin = keys[3];
+  for (const peer of all) peer.isVetted = true;
+  pass(T);
+  assert.equal(all.filter(({ isWitness }) => isWitness).length, 1);
+});
+
 test("it uses no trees where its peers make a quorum", (context) => {
   const { pass, shares } = start(context, ...Array<object>(20).fill(HUB));
   pass(U);

@@ -98,8 +98,11 @@ export class Trees {
       isFed && !peer.closedBy && peer.isVetted && peer.status.round > 0 && peer.takes === 0;
     const witnesses = (this.witnesses = this.witnesses.filter(mayWitness));
     if (isFed && witnesses.length < WITNESSES) {
-      const others = [...connected].filter((it) => mayWitness(it) && !witnesses.includes(it));
-      witnesses.push(...sample(others, WITNESSES - witnesses.length));
+      // A member can open many connections, which have one origin.
+      for (const peer of sample([...connected].filter(mayWitness), connected.size)) {
+        const isNew = witnesses.every(({ origin }) => origin !== peer.origin);
+        if (isNew && witnesses.length < WITNESSES) witnesses.push(peer);
+      }
     }
     for (const peer of connected) peer.isWitness = witnesses.includes(peer);
   }
