@@ -164,3 +164,18 @@ In one run on a crowded machine, once the measured part began, the node imported
 - Once it rested, by when the load had ended, it imported two to six blocks a second.
 
 It may not rest without a proof, since finality could be waiting for its vote. A cure would ask for the proof on a new connection, which has no backlog. That was not built.
+
+### Reading one connection first, which failed too
+
+While swamped, the node gave one vetted peer a share of the thread of its own, so that an answer from it would not lie behind votes (`5f5e11f0d`). Each row is one run of the command above, with a warm-up of 14 s, on a crowded machine.
+
+| Build | Longest time with no import, s | Until it rested, s |
+|---|---|---|
+| As it is, with a profiler on | Over 32 | 37 |
+| One connection first | 20 | 27 |
+| And all the others held to a sixteenth | 26 | 38 |
+
+None imported more than three blocks while it was slowed, so it was removed. The node's thread had 15 of the process's 60 ms a second, and spent a fifth of that on reading. The wire had 20, and V8's helpers 18.
+So the order of reading is not the cause. A cold node with a tenth of a core cannot pay for 34 peers that are not quiet.
+
+[A longer run](../../decisions/ordo/ordo-intake.md#memory-in-a-long-overload) has since shown V8's heaps to be level, and the process to grow slowly all the same.

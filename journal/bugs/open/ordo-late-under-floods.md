@@ -19,6 +19,18 @@ With its whole network on two cores, `bin/attack --short made-up-offers` was wit
 Once a flood takes all of RPC's share, a busy wallet gets only as much as each of the flood's addresses. It is left, since R4 demands equal shares, and only validating a transaction tells a flood from wallets.
 `ordo/test/sharing.test.ts`, "a flood gets no more time by having more addresses", is expected to fail.
 
+We ran `floods/many-addresses.toml` with two validators, for about a minute of flood, on four cores of a crowded machine. In the last three rows the wallets' Ordo shared one core with a busy loop and other work. Each row is one run, with seed 7.
+
+| Build | Its thread got, in cores | Outbidders' median and p99, s | Ordinary payments' |
+|---|---|---|---|
+| `d0e2cd2ae` | What it wanted. It idled for 36% | 3.9; 6.6 | 3.8; 6.9 |
+| 0.2.0 | Not recorded | 11.2; **17.0** | 11.5; 16.9 |
+| `d0e2cd2ae` | 0.35 | 5.3; **15.7** | 6.7; 22.8 |
+| With most of [a cheaper intake](../../decisions/ordo/ordo-intake.md#clients) | 0.28 | 6.9; **16.7** | 9.3; 16.8 |
+
+So the bound of 13 s is missed when the thread is full, by 0.2.0 too, and the door has not made that worse for outbidders. A busy wallet then has a 257th of the time, and needs about ten times that.
+No rule of the door can end it. R5.1 has a node validate whatever comes from an address with fewer than 16 waiting, and a flood that the program refuses has none.
+
 ## A fault in the attacks
 
 With `--deep`, the middle node dialled nobody. So it had no keeper, and refused every payment with 1016, which counted as a breach of any attack.

@@ -37,3 +37,12 @@ It was once counted as passing, with costs that had been chosen to clear that nu
 
 **Where the time goes.** At 3,000 offered a second, with two crowded cores and a profiler on, it finalized 338 a second and a refusal's p99 was 1.5 s (one run, which the checker passed). A refusal took about 0.2 ms of the thread.
 The program's two calls, for the name and the nonce, are a quarter of that. The rest is spread over the WebSocket, JSON, the subscription and the collector, and no function of ours has a twentieth. So no shortcut on that thread makes a refusal several times cheaper.
+
+**With [a cheaper intake](../../decisions/ordo/ordo-intake.md#clients).** An Ordo on two cores served wallets beside one Kestrel validator, and one address offered it 7,000 a second for 14 s. The builds took turns on a crowded machine, whose load fell throughout, which favours the later runs.
+
+| Build | Finalized a second | A refusal's p99, s | p99 from 5 s after, s |
+|---|---|---|---|
+| `d0e2cd2ae` | 467; 686 | 1.3; 1.4 | 0.53; 0.47 |
+| `3846237d6` | 1,088; 924 | 1.3; 1.6 | 0.47; 0.48 |
+
+The checker passed the second run of each, and was not run on the first. So it carries more, but **its refusals are no quicker,** and the bug stays open. A warm refusal takes 50 µs of a busy thread.

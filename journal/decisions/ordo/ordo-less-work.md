@@ -66,7 +66,7 @@ We took the inlining, and kept code without the larger generation. Those two hal
 We took that for level, and the executing thread's 110 MB of buffers for garbage. But in a run of 348 s those rose steadily to 168 MB, by 1.5 kB a payment, which is the size of a payment's pages.
 
 **That was a leak.** A block's pages come to the node's thread in one buffer, which is counted where it was made. The cache kept an oversized page as a view of that buffer, and weighed only the page. It now keeps a copy.
-In a run of 132 s those buffers stayed between 5 and 29 MB, where they had risen to 68. The process ended at 317 MB, and peaked at 365. **No longer run has been made since,** so we have not seen it level off.
+In a run of 132 s those buffers stayed between 5 and 29 MB, where they had risen to 68. The process ended at 317 MB, and peaked at 365. [Two longer runs](ordo-intake.md#memory-in-a-long-overload) bear that out, and show a slower rise elsewhere.
 
 ### Beside 0.2.0
 
