@@ -53,6 +53,8 @@ These are **simulated**, with the real engine: `bin/lab sim scale --preset fast`
 
 On 600 real validators, 180 were restarted under load. None of the recorded blocks of the next 24 s was theirs. We did not part that from the wait for admission.
 
+Under load that is too lenient, so a node also [gives way to a quicker author](../speed/giving-way.md).
+
 ## Split prevotes
 
 A split round waited a slot from waking, or 4T with slots of 6 s. The model had half a slot. But a quorum's prevotes take about that long to cross three regions, so it would mean precommitting the first ghost, and losing the newest block for want of a few milliseconds.

@@ -77,6 +77,25 @@ Simulated, once each, with 60 validators of 12 peers at 150 a second, for the 12
   **That is not shown to help.** A simulated overload of 60 validators did not stage the cascade, and gave 863; 1,324 ms for a payment before, and 864; 1,329 after.
 - We took a node to have 34 peers. The simulated ones have 24, so one leaf in five had no near hub until leaves dialled for one.
 
+## Under load
+
+The logs of the run on 600 show a chain. In the ten seconds in which the load reached 4,000, nodes dropped 371 parents as late, and lost 577 that withdrew.
+A root was late, so its hubs dropped it. They found no other with room, and so became leaves, and each sent 14 children to the mesh. The mesh was slower still: voting took 527 ms there, against 457.
+
+| Change | Its own gain |
+|---|---|
+| A hub keeps a late root unless it has another, and uses the mesh itself meanwhile | With every root stalling, among 60 simulated validators, leaves stayed fed for 78% of the time and no hub withdrew. Finality took 321; 694 ms |
+| On a busy chain a parent is late after 2T/5, not T/5, and a role outlasts a wait of T/10, not T/25 | **Not measured.** No simulation that we could afford makes roots queue, and no test covers it |
+| Peers that came only for the trees do not count toward a quorum at hand | Among 27, a root's own children gave it a quorum, so it stepped down, again and again. Fed rose from 74% to 100% |
+| No two witnesses have one key | `bin/attack bad-roots` took all three places with one key. Its payments' p99 was 5.7 s before, and 3.1 and 3.4 s after, in slots of 3 s on crowded cores |
+| Five places at a root in place of seven, to spare its link | **Not kept.** Among 210 simulated at 300 a second a root sent as much, 499 kB a slot against 500, fed fell from 98% to 95%, and the p99 rose from 919 to 1,048 ms |
+
+All that were kept, with [giving way](giving-way.md), took 48 simulated validators on 1.3 cores each at 3,300 a second from 56% fed to 71%. A payment's wait went from 824; 1,123 ms to 803; 1,095. Each figure is from one run.
+
+We had lowered the bound of `treesFormUnasked` from 0.8 to 0.5 on measuring 0.75. The bound was right, and had found the third row's fault.
+
+**The attack is one-sided.** An Ordo does not take eight connections of one key to make it central, so it goes on asking, and its votes are pushed to the Kestrel anyway. That Kestrel lacks nothing, and often keeps the root. Only the simulator shows it leaving one that holds up its votes.
+
 ## Not built
 
 **Checking only a quorum's votes.** The votes beyond it are always the same slow members', whose twins and standbys must still hear them. All of a Kestrel's checking is now 0.09 cores, so a third of that is the most to gain.
