@@ -30,3 +30,10 @@ Slots were 500 ms. The runs used seed 1, on the 180 hosts of [the whole network]
 | Voting | 0.61; 1.64 s |
 
 A mean Kestrel validator took 0.85 cores and 800 MB, and sent 1,620 kB/s. An Ordo took 1.11 cores and 410 MB, and sent 960 kB/s.
+
+## Before the release's run
+
+*2027-01-10*
+
+**The question.** Since `d0e2cd2a` a laden author gives way, Ordo announces before it stores, and the doors have changed. One machine is too crowded to say whether 4,000 a second now fit.
+So `limits-tenth.toml` runs on 21 hosts, at `cc1cc323` and then at `d0e2cd2a`, while the code can still change.
