@@ -37,3 +37,18 @@ A mean Kestrel validator took 0.85 cores and 800 MB, and sent 1,620 kB/s. An Ord
 
 **The question.** Since `d0e2cd2a` a laden author gives way, Ordo announces before it stores, and the doors have changed. One machine is too crowded to say whether 4,000 a second now fit.
 So `limits-tenth.toml` runs on 21 hosts, at `cc1cc323` and then at `d0e2cd2a`, while the code can still change.
+
+| One run each, seed 7702, 54 validators | `cc1cc323` | `d0e2cd2a` |
+|---|---|---|
+| p99 at 1,000 and at 2,000 a second | 0.95 and 0.97 s | 1.16 and 1.94 s |
+| At 4,000: median; p99. None was refused | 1.02; 2.89 s | 1.12; 2.65 s |
+| Finalized a second in the burst | 4,643 | 3,498 |
+| p99 around the crash | 1.13 s | Never, and the median was 44 s |
+| Slow hosts, of 21; the most that one lost of its cores | 7 to 11; 56% | 9 to 11; 66% |
+| The history checker | Passed | **Failed** |
+
+The hosts were slower in the second run, so this does not show the changes' gain alone.
+In that run some Ordos on the slowest hosts were over 20 s behind even at 2,000 a second. The crash left 38 validators where a quorum is 37, so finality paused for 21 s, and the backlog outlasted the run.
+The checker counted 37,465 payments as never finalized. Its promise that what was accepted is kept held: 4,874 were unfinished and still kept. We kept its report and logs, but not its 500 MB of records.
+
+Three records of 162 MB took up to four minutes to upload over the lossy links, and the first of those overlapped the second run. Lift the delay and loss before gathering. The two runs took 49 core-hours.

@@ -96,3 +96,7 @@ The three figures are therefore still unanswered. The rehearsal took 28 core-hou
 
 **The question** is the same, and still needs more nodes than one machine holds. There is room for one large run, so it will be of the release's code, and `limits.toml` will run on the same commit.
 A rehearsal on 18 hosts comes first, while there is still time to change the code. It asks whether this build passes the checker when 30% lose power and a region is cut off, and what the heal waits for.
+
+**The rehearsal,** of `d0e2cd2a` with seed 7701, passed the checker, and took 29 core-hours. Its three figures were 6.87, 8.49 and 9.8 s.
+After the heal the first foreign block came in 2 to 3 s. An Ordo then took 400 to 900 µs to import a payment, and a Kestrel 60 to 100. Ordos on the larger side spent 3 s on the other's losing fork, and then imported three rival blocks in the order of their arrival.
+With 30% down, the slowest payments spent 2.5 s waiting for votes.
