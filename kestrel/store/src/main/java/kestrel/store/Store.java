@@ -81,7 +81,7 @@ public final class Store implements AutoCloseable {
       StoreOptions options,
       LongSupplier freeBytes,
       Consumer<Store> ifStateless) {
-    folder.claim();
+    folder.markAsStore();
     try {
       chain = new RocksDatabase(folder.chain(), options.withDirectReads(false));
       closers.add(chain::close);
@@ -106,7 +106,7 @@ public final class Store implements AutoCloseable {
       upkeep = new BlockUpkeep(chain, blocks, states, options, freeBytes);
       closers.add(upkeep::close);
       if (isStateless()) {
-        folder.claim();
+        folder.markAsStore();
         rows.deleteUnnamedFiles();
         ifStateless.accept(this);
       }

@@ -45,7 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** N14: whatever peers claim, an honest one gets its turn, and nothing is taken for done. */
-class UnprovenClaimsTest {
+class UnprovenAssertionsTest {
   private static final long TIMEOUT_MILLIS = 500;
   private static final Transaction PAYMENT = Transaction.ofContent(new byte[] {1});
 
@@ -157,7 +157,7 @@ class UnprovenClaimsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {2, 10_000})
-  void strangersThatClaimAHeadDoNotDelayAMemberThatHasIt(long number) {
+  void strangersThatNameAHeadDoNotDelayAMemberThatHasIt(long number) {
     Status ahead =
         new Status(new BlockId(new Hash(0, 0, 0, 1), number), story.genesis.id(), story.firstRound);
     strangers.forEach(each -> story.hear(each, ahead));
