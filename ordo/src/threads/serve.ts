@@ -1,8 +1,6 @@
 /** A thread that runs the program. It reads the node's database, and does its jobs in order. */
 
 import { getPriority, setPriority } from "node:os";
-import { setFlagsFromString } from "node:v8";
-import { runInNewContext } from "node:vm";
 import { parentPort, workerData } from "node:worker_threads";
 import { openForReading } from "../chain/database.js";
 import { PageCache, PAGES } from "../chain/page-cache.js";
@@ -13,12 +11,6 @@ import { pack, unpack, type Packed, type Reply, type Request, type Setup } from 
 
 /** It then gets a third of what another thread does, where cores are short. */
 const HUMBLE_PRIORITY = 5;
-
-/** A block that adds fewer leaves too little garbage to be worth a collection. */
-const PAGES_WORTH_COLLECTING = 128;
-
-setFlagsFromString("--expose-gc");
-const collect: (options: { type: "minor" }) => void = runInNewContext("gc");
 
 class Unanswered extends Error {
   constructor(readonly reply: Reply) {
@@ -89,7 +81,5 @@ parentPort!.on("message", (request: Request | "close") => {
   if (request === "close") return void level.close().then(() => process.exit());
   const reply = answer(request);
   parentPort!.postMessage(reply, made && [made.bytes.buffer]);
-  // Nearly all that a block allocates lives until now. Collected earlier, it would be copied.
-  if (made && made.numbers.length >= PAGES_WORTH_COLLECTING) collect({ type: "minor" });
   made = undefined;
 });

@@ -24,9 +24,6 @@ export function unpacked(packed: Packed): Update["pages"] {
 /** With that, the costliest block is in time on a thirtieth of a core. */
 const [LEAST_PATIENCE_SECONDS, SECONDS_PER_FUEL] = [30, 30e-9];
 
-/** A third of it is filled between two collections, which is enough for a full block of payments. */
-const EXECUTING_YOUNG_MIB = 96;
-
 export class Thread {
   private worker?: Worker;
   private readonly queued = new Int32Array(new SharedArrayBuffer(4));
@@ -49,8 +46,7 @@ export class Thread {
     const { database, genesis, states } = this.store;
     const shared = { genesis: genesis.bytes, folder: database.folder, lastPage: states.counter };
     const workerData: Setup = { ...this.setup, ...shared, queued: this.queued };
-    const young = this.setup.isHumble ? {} : { maxYoungGenerationSizeMb: EXECUTING_YOUNG_MIB };
-    const options = { workerData, resourceLimits: { stackSizeMb: STACK_MIB, ...young } };
+    const options = { workerData, resourceLimits: { stackSizeMb: STACK_MIB } };
     const worker = new Worker(new URL("./main.js", import.meta.url), options);
     worker.on("message", (reply: Reply) => {
       this.waiting.shift()?.(reply);

@@ -123,11 +123,6 @@ export class Machine {
     return output.length > 0 ? copyOf(output) : EMPTY;
   }
 
-  /** The call's overlay holds every node that its block has read. */
-  forgetCall(): void {
-    this.call = undefined!;
-  }
-
   /** Nothing if the call allows none. */
   get assumed(): Assumption[] | undefined {
     return this.call.assumed;

@@ -72,7 +72,6 @@ export class Program {
       call.state.undoTo(checkpoint);
       return { aborted: true, fuel: call.fuel, output: EMPTY };
     } finally {
-      machine.forgetCall();
       if (!machine.reusable) this.machine = undefined;
     }
   }
