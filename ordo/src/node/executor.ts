@@ -133,10 +133,7 @@ export class Executor {
     );
   }
 
-  /**
-   * Ahead of the rules, or while they wait for the disk. Dropping waits for them, and so does
-   * choosing what to rehearse on a new head, which would hold up the vote for it.
-   */
+  /** Ahead of the rules, or while they wait for the disk. Dropping waits for them. */
   startEarly(): void {
     const { consensus, told, tree } = this.node;
     if (this.job || consensus.diverged) return this.stopImportIfDue();
@@ -146,7 +143,7 @@ export class Executor {
       if (isInStep && consensus.duty.slot === consensus.slot) this.startBuild(next);
     } else if (next) {
       this.run(this.import(next));
-    } else if (this.rehearsal?.parent === told.head) {
+    } else {
       this.rehearse();
     }
   }

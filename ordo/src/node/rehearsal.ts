@@ -20,7 +20,7 @@ const TICK_MILLIS = 25;
 const [FIRST_MILLIS_EACH, MAX_MILLIS_EACH] = [0.04, 0.1];
 
 export class Rehearsal {
-  parent?: Header;
+  private parent?: Header;
   /** Those that have become ready since it last sent some. */
   private readonly newcomers = new Set<Hash>();
   /** How many it has sent for that parent, and how many a block is likely to hold. */
