@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  * node that keeps up would meet them one at a time.
  */
 final class ReadPace {
-  static final long REST_MILLIS = 6;
+  /** At 4,000 a second that is three quarters of a group, and later stages wake once for it. */
+  static final long REST_MILLIS = 12;
+
   static final int READ_BYTES = 64 << 10;
 
   // A client streams if it has made a whole group's worth within this time.
