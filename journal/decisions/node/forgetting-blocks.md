@@ -36,3 +36,11 @@ The code that chooses what to forget also warns, once, at three quarters of the 
 
 **On a real file system** of 12 GiB in memory, the store alone took 36,000 blocks of 1,600 payments, with a node's default limits and both indexes. That is four hours of the fast preset.
 It warned at block 13,248, first forgot at 17,728, and from then on left between 5.4 and 5.9 GiB free, through compactions too. Its states did not change, and it had no events, so a whole node has still not been run for that long.
+
+## On real files
+
+`HistoryRoomTest` checks only the arithmetic. So `SmallDiskTest` gives a real store, with no limit on its history, blocks of twice the size of a disk of 512 MiB, whose free room is that size less the store's folder.
+In one run of four times the size, the folder levelled off at about 255 MiB and peaked at 266. The warning came at block 5,888, and the first block went after 7,808. No whole node was run on a small disk.
+
+Our first form had a disk of 160 MiB and small transactions, and the folder grew steadily to 158 MiB. One table had reached 59 MB, about the size of all the index's entries.
+An index is forgotten in spans of 128 MiB, and that test never ended one. So the two indexes may take some hundreds of MiB beyond the blocks' share, which matters only on a disk of about a GiB. We inferred that from the sizes, and did not read the table.

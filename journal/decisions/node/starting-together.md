@@ -28,3 +28,5 @@ The failed seeds then passed: `crash-loop` in 9.9 and 10.5 s, and `long-stall` i
 **What it costs.** In [one long import run](../../runs/earlier-import-results.md) against the three before, the medians and catching up did not move. Code that has just become hot is slower for longer: the first block after
 a restart took 575 ms against 485 and 505, the first after an upgrade 340 against 117 and 234, and a first block of loops 623 against 90 and 118. That run's last part also shared the VM with a simulation.
 We would rather have finality back sooner.
+
+Later the code that only transactions make hot [got about the usual thresholds back](../speed/cost-of-a-payment.md#unoptimized-code-and-waking-up).

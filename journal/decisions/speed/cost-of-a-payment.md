@@ -66,7 +66,33 @@ Run at the same time on the same cores, the two gave 9,300 and 8,100, for 167 an
 The last would save 2 µs and 100 bytes. It moves the point at which RocksDB stalls writes, and was not run under faults.
 Packing entries into sorted runs would save nearly all of the 9, by our estimate. But a search would read a value in each run where it now reads a filter in each span, and anyone can cause a search.
 
-**A lock for each group of senders** still has nothing to win. In that profile the pool's own work was about 2% of the node.
+**A lock for each group of senders** has nothing to win at this rate: in that profile the pool's own work was about 2% of the node. [At the highest rate it has.](one-record-for-each-transaction.md#the-lock-measured-again)
+
+## Unoptimized code, and waking up
+
+A profile by tier, of a validator a minute into 4,000 a second, showed what no profile by stage had. Of 181 µs, 22 ran in the quick compiler's profiling code and 9 in the interpreter, and the compilers took 17.
+[The thresholds that spare a starting node](../node/starting-together.md) make a method that runs once for a group wait five minutes. Beside that, a wallet's node paid 31 µs for a signature, where a full batch pays 10, since its groups were of about a dozen.
+
+**Method.** Two validators of ten keys each took half of the clients, on the same four crowded cores of a Zen 5, one with the change and one without. Figures are the kernel's, in µs for each payment of the chain, from 50 to 80 s.
+Each row is one run. Runs differ by a quarter, so compare only within a row. The first row, with no gain, shows how near the two come.
+
+| Change | Rate | Without | With | The first 50 s, in s of CPU |
+|---|---|---|---|---|
+| Let methods with long loops be compiled after few calls | 4,000 | 274 | 273 | 62 → 61 |
+| The JDK's thresholds for the optimizing compiler | 4,000 | 279 | 265 | 60 → 61 |
+| A tenth of the thresholds, for the code of transactions | 3,000 | 336 | 308 | 60 → 60 |
+| The same, with a start-up cache | 3,000 | 295 | 275 | 53 → 51 |
+| **A fifth,** with a cache made that way | 3,000 | 316 | **296** | 56 → 54 |
+| **A streaming client's socket rests for 12 ms,** not 6 | 3,000 | 370 | **350** | 69 → 69 |
+| That, with longer rests for speculation (40 ms), copies (36) and saving (60). The pools had a backlog | 4,000 | 318 | 293 | 70 → 69 |
+
+- **A fifth, not a tenth.** At 50 payments a second, a tenth cost a node's first 30 s 1.2 and 0.2 s of about 18, in two runs. A fifth cost 0.3, in one. The engine and the sockets keep the high thresholds, since they are hot on an idle chain too.
+- **The gain ends by itself.** A node that has run for an hour should have the same code either way. We did not run one.
+- In `bin/lab bench member`, one run each and in turn, a tenth took a payment from 260 to 230 µs, the prevote from 55 to 47 ms, and the announcement from 21 to 16. Threads that it cannot affect were up to a tenth quicker too, so we credit it with about half.
+- **The socket's rest** saved 17 µs in `rpc` and `rpc-io`, which is 34 for each payment that the node was sent. It adds 3 ms to the wait, and only on a connection that sends over 1,000 a second.
+- **The other rests were not taken.** They saved 2.4, 1.8 and 1.8 µs in their threads. The first puts more calls on the way to a prevote, and the others would delay a client's answer by tens of ms.
+
+At 200 a second, with 200 keys, the same node took 0.55 cores, against 1.0 at 3,000 with 20. So much of its time is paid for each wake-up, with cold caches, and not for each payment.
 
 ## What stands in the way
 
@@ -82,5 +108,7 @@ On the Zen 3, a validator among 599 takes 226 µs.
 
 We put all signatures at 45 µs there, so on that processor 105 needs every row of this table.
 
-**`fast/cost.toml` does not settle on that host.** In all six runs, of both versions, `pool-check` was busy and the wallet's `rpc` took 87 to 146 µs, which we read as a backlog. They finalized 2,884 to 4,008 a second, with no node over 1.6 cores.
-The lowest was the new version's. We did not trace it.
+What is left is flat. In that profile of 181 µs the largest single methods were the field's product at 5.7, finding a cached row at 4.6, BLAKE2b at 4.2, a hash map's lookup at 4.0, and choosing a lane's multiple at 3.3. The kernel took 14, and a program's own code with its memory accesses about 12.
+
+**`fast/cost.toml` did not settle on that host.** In all six runs, of both versions, `pool-check` was busy and the wallet's `rpc` took 87 to 146 µs. They finalized 2,884 to 4,008 a second, with no node over 1.6 cores.
+We later saw the same on crowded cores, and two faults were found in such runs: [lanes that stayed cold](lanes-that-stay-cold.md), and a peer that was paused for supplying many good votes. So those figures are probably of a backlog.

@@ -76,6 +76,25 @@ None of these was built.
 
 Peers' transactions are also gathered until they could be offered, and the threads for copies and for the pool's news wake less often. Neither was measured alone.
 
+## The lock, measured again
+
+One run of `bin/lab bench rate --cores 3 --most-rate 16000 --connections 8`, at `c80c41533`, finalized 11,700 a second on crowded cores, with async-profiler on both processor time and waits.
+
+| µs a payment | |
+|---|---|
+| The whole node | 217 |
+| Under the pool's lock | 21 |
+| Of that: taking a payment; a block; its finality; choosing | 8.9; 3.9; 3.6; 3.1 |
+| The builder works | 17.7 |
+| The builder waits for the lock | 15.5 |
+| RPC's threads wait for it | 102 |
+
+The lock was held for a quarter of the time. The waits are overstated, since a holder often lost its core.
+But a tenth of the work is under the lock, here as in the profile above, and sixteen cores spent 190 µs on a payment. So we put it at 18 µs there: **held for about 70% of the time at 39,000 a second, and a ceiling near 55,000.** That is inferred, and no run on sixteen cores had a profiler.
+
+So our "over 100,000" above was wrong for that machine. The lock does not stand in the way of 35,000, and it does of 70,000. It was not split, for want of time and of sixteen cores to judge it on.
+A cheaper first step is to close finalized records outside it: that and a block's arrival each hold it for a whole block at once, just when the builder wants it.
+
 ## Checks
 
 - `floods/signing-again.toml` passed with seed 7. Ordinary payments had a p99 of 7.1 s, and applications' puts 39 s. The other floods were not run.

@@ -15,7 +15,7 @@ Signatures were 13%, syncs 1%, and the lock 1.4%. About a quarter was **waking t
 A turn takes up to 64 small submissions, and `TransactionPool.expect` asks the program about them together. That only fills a cache: each is then decided as before, and asked about again if the head has moved. Gossip and copies use the same call.
 A turn can now last for 64 admissions, where it was half a millisecond.
 
-Groups form because a connection that makes over 1,000 submissions a second is read only every 6 ms. Under load, `pool-news` and `copies` run every 4 ms. A quiet node waits for neither.
+Groups form because a connection that makes over 1,000 submissions a second is read only every 6 ms ([later 12](cost-of-a-payment.md#unoptimized-code-and-waking-up)). Under load, `pool-news` and `copies` run every 4 ms. A quiet node waits for neither.
 
 ## What each change gained
 
