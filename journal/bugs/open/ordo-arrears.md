@@ -167,7 +167,7 @@ It may not rest without a proof, since finality could be waiting for its vote. A
 
 ### Reading one connection first, which failed too
 
-While swamped, the node gave one vetted peer a share of the thread of its own, so that an answer from it would not lie behind votes (`5f5e11f0d`). Each row is one run of the command above, with a warm-up of 14 s, on a crowded machine.
+While swamped, the node gave one vetted peer a share of the thread of its own, so that an answer from it would not lie behind votes (`5f5e11f0d`). Each row is one run of the command above, with `--warm-up-seconds 14`, on a crowded machine.
 
 | Build | Longest time with no import, s | Until it rested, s |
 |---|---|---|
@@ -178,4 +178,7 @@ While swamped, the node gave one vetted peer a share of the thread of its own, s
 None imported more than three blocks while it was slowed, so it was removed. The node's thread had 15 of the process's 60 ms a second, and spent a fifth of that on reading. The wire had 20, and V8's helpers 18.
 So the order of reading is not the cause. A cold node with a tenth of a core cannot pay for 34 peers that are not quiet.
 
-[A longer run](../../decisions/ordo/ordo-intake.md#memory-in-a-long-overload) has since shown V8's heaps to be level, and the process to grow slowly all the same.
+## Memory still rises
+
+In [two long overloads](../../decisions/ordo/ordo-intake.md#memory-in-a-long-overload) V8's heaps were level, but the process gained 3 to 10 MB a minute to their ends, at 10 and 27 minutes.
+It is not traced, and we do not know where it stops. It has no test, since it takes ten minutes to show.

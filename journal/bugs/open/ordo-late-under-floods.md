@@ -28,7 +28,7 @@ We ran `floods/many-addresses.toml` with two validators, for about a minute of f
 | `d0e2cd2ae` | 0.35 | 5.3; **15.7** | 6.7; 22.8 |
 | With most of [a cheaper intake](../../decisions/ordo/ordo-intake.md#clients) | 0.28 | 6.9; **16.7** | 9.3; 16.8 |
 
-So the bound of 13 s is missed when the thread is full, by 0.2.0 too, and the door has not made that worse for outbidders. A busy wallet then has a 257th of the time, and needs about ten times that.
+So the bound of 13 s is missed when the thread is full, by 0.2.0 too, and the door has not made that worse for outbidders. A busy wallet then has a 257th of the time, which is far too little.
 No rule of the door can end it. R5.1 has a node validate whatever comes from an address with fewer than 16 waiting, and a flood that the program refuses has none.
 
 ## A fault in the attacks

@@ -76,7 +76,7 @@ One Ordo validator, and one that served wallets, were offered more than they car
 The checker passed the first run, and was not run on the second.
 **The leak of pages is gone.** In the second run the executing thread's buffers stayed between 19 and 35 MB, and the node's own heap between 30 and 48.
 
-**But the process is not level.** It gains 70 to 170 bytes for each payment, or 3 to 10 MB a minute, and V8's heaps and buffers account for little of that.
+**But the process is not level.** It gains 65 to 190 bytes for each payment, or 3 to 10 MB a minute, and on the validator V8's heaps and buffers account for little of that.
 We suspect the indexes of LevelDB's open tables, which have an entry for each kilobyte, and end at 1,000 tables. That is a guess: we did not measure it.
 
 ## Not built
