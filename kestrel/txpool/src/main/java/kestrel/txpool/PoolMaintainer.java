@@ -61,6 +61,7 @@ public final class PoolMaintainer {
   private byte @Nullable [] code;
   private @Nullable Header triedOn;
   private volatile boolean isCaughtUp;
+  private volatile int headsTransactions;
 
   /**
    * @param beforeEntering hears of each block before the pool's watchers do
@@ -134,6 +135,7 @@ public final class PoolMaintainer {
     }
     if (!Objects.equals(head, triedOn)) {
       triedOn = head;
+      places = placesAfter(headsTransactions, pool.locked(pool.queues()::readyCount), places);
       // The first batch stops short of the last places.
       likely = pool.candidates(head, places + 2 * LastPlaces.among(places), Set.of()).nextBatch();
     }
@@ -142,6 +144,14 @@ public final class PoolMaintainer {
     } catch (StateGone headMoved) {
       Setback.STATE_GONE.note(headMoved);
     }
+  }
+
+  /**
+   * A head that left over a block's worth behind was kept short by an overload (N13), and the next
+   * will be too. Trying more would take the cores that could end it.
+   */
+  static int placesAfter(int inHead, int ready, int most) {
+    return ready > most ? Math.clamp(inHead, most / 4, most) : most;
   }
 
   /** Makes the pool's head this final block, unless it descends from it already. */
@@ -212,6 +222,7 @@ public final class PoolMaintainer {
 
   private void stepForward(Block block) {
     beforeEntering.accept(block);
+    headsTransactions = block.body().size();
     pool.enact(block);
     path.put(block.header().number(), block.header());
     kept.addLast(block);
