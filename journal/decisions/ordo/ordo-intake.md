@@ -47,6 +47,9 @@ Now an answer from the last head is kept if the move would have left that paymen
 
 Those runs shared their cores with another network, and finalized 625 and 478 a second. So they show the ratio, and **no gain in throughput.**
 
+**The whole showed no gain in `excess/mixed.toml` either.** With a peak of 40 s, and the lab and the wallets' node on the validators' cores and one more, Ordo at `3846237d6` finalized 954 a second under a load of 72. At `d0e2cd2ae` it finalized 1,074 under a load of 37.
+The checker passed both. That old build had finalized 837 under a load of 101, so the machine decided these figures. Two runs of `bench member` at 4,000 a second were void, since the lab was seconds late.
+
 ## Clients
 
 One WebSocket kept 200 submissions open at a node with no peers. The builds' own threads shared one core, once. Taking was measured on the second 3,000 payments, so V8 was still compiling.
