@@ -84,7 +84,7 @@ A root was late, so its hubs dropped it. They found no other with room, and so b
 
 | Change | Its own gain |
 |---|---|
-| A hub keeps a late root unless it has another, and uses the mesh itself meanwhile | With every root stalling, among 60 simulated validators, leaves stayed fed for 78% of the time and no hub withdrew. Finality took 321; 694 ms |
+| A hub keeps a late root unless it has another, and uses the mesh itself meanwhile | With every root stalling, no hub withdrew. Leaves were fed for 74% of the time in place of 52% among 45 simulated validators, and 78% in place of 72% among 60. Finality was no quicker |
 | On a busy chain a parent is late after 2T/5, not T/5, and a role outlasts a wait of T/10, not T/25 | **Not measured.** No simulation that we could afford makes roots queue, and no test covers it |
 | Peers that came only for the trees do not count toward a quorum at hand | Among 27, a root's own children gave it a quorum, so it stepped down, again and again. Fed rose from 74% to 100% |
 | No two witnesses have one key | `bin/attack bad-roots` took all three places with one key. Its payments' p99 was 5.7 s before, and 3.1 and 3.4 s after, in slots of 3 s on crowded cores |

@@ -15,9 +15,14 @@ class TreeStoriesTest {
       "--validators 27 --max-peers 8 --full-nodes 3 --via-full-nodes --preset fast --rate 50"
           + " --warmup-slots 46 --idle-slots 44 --slots 20";
 
+  /** With enough peers that a hub has the samples to find its roots late. */
+  private static final String DENSE_NETWORK =
+      "--validators 45 --max-peers 20 --full-nodes 3 --via-full-nodes --preset fast --rate 50"
+          + " --warmup-slots 56 --idle-slots 54 --slots 16 --leaf-percent 50";
+
   @Test
   void treesFormUnasked() {
-    Map<String, Object> report = play("");
+    Map<String, Object> report = play(NETWORK);
 
     assertThat(report)
         .containsKeys("validators that end as ROOT", "validators that end as HUB")
@@ -28,7 +33,7 @@ class TreeStoriesTest {
 
   @Test
   void whenEveryRootStallsTheMeshTakesOverAndNoPaymentIsLost() {
-    Map<String, Object> report = play(" --roots STALL");
+    Map<String, Object> report = play(NETWORK + " --roots STALL");
 
     assertThat(report).containsEntry("transactions not finalized", 0);
     assertThat(figure(report, "parents lost: LATE")).isNotNull();
@@ -38,15 +43,15 @@ class TreeStoriesTest {
 
   @Test
   void hubsWhoseRootsStallKeepTheirChildren() {
-    Map<String, Object> report = play(" --roots STALL --leaf-percent 60");
+    Map<String, Object> report = play(DENSE_NETWORK + " --roots STALL");
 
     assertThat(report).containsEntry("transactions not finalized", 0);
-    assertThat(report).containsKey("validators that end as HUB");
+    assertThat(figure(report, "parents lost: LATE")).isNotNull();
     assertThat(figure(report, "parents lost: WITHDREW")).isNull();
   }
 
-  private static Map<String, Object> play(String more) {
-    Supplier<Map<String, Object>> cluster = CheapSignatures.create(Cluster.class, NETWORK + more);
+  private static Map<String, Object> play(String options) {
+    Supplier<Map<String, Object>> cluster = CheapSignatures.create(Cluster.class, options);
     return cluster.get();
   }
 
