@@ -42,7 +42,6 @@ export const CLIENT = { name: "ordo", version: "0.3.0" };
 
 /** So that the end of a wait, or a jump of the wall clock, is soon noticed: in T/10, within these. */
 const [SHORT_REST_MILLIS, LONG_REST_MILLIS] = [50, 100];
-const PUBLISH_WITHIN_MILLIS = 10;
 const WARN_EVERY_MILLIS = 60_000;
 
 /** The node's side of a signer that holds its keys (G2). */
@@ -100,7 +99,6 @@ export class Node extends Core {
   private hasInput = false;
   private isInEffect = false;
   private timer?: NodeJS.Timeout;
-  private publishing?: NodeJS.Timeout;
 
   /** The logs are already locked, as they must be before the challenge is drawn (S2). */
   constructor(
@@ -229,16 +227,13 @@ export class Node extends Core {
     this.firing = undefined;
   }
 
-  /** Listeners take longer over a new head than a good disk over the vote for it, so that goes first. */
+  /** Listeners take long over a new head, so the disk begins first on what the vote for it needs. */
   private publishAround(effect: Effect): Promise<unknown> {
-    const isOfVote =
-      effect.type === "saveRounds" || (effect.type === "saveLogs" && this.publishing);
-    if (isOfVote && this.told.finalized === this.tree.finalized.header) {
-      this.saying.noteVerdicts();
-      this.publishing ??= setTimeout(() => this.publish(), PUBLISH_WITHIN_MILLIS);
-    } else if (effect.type !== "voted" && effect.type !== "beat") {
-      this.publish();
+    if (effect.type === "saveRounds") {
+      const published = new Promise(process.nextTick).then(() => this.publish());
+      return Promise.all([this.carryOut(effect), published]);
     }
+    if (effect.type !== "voted" && effect.type !== "beat") this.publish();
     return this.carryOut(effect);
   }
 
@@ -302,10 +297,9 @@ export class Node extends Core {
     this.emit("beat", heartbeat);
   }
 
-  /** Tells listeners what has changed. It runs before or early in each wait for the disk, and at the end. */
+  /** Tells listeners what has changed. It runs before each wait for the disk, and at the end. */
   private publish(): void {
     const { told, tree, blocks } = this;
-    this.publishing = void clearTimeout(this.publishing);
     this.records.saveTips(tree);
     const hasMoved = told.head !== tree.head.header || told.finalized !== tree.finalized.header;
     if (
@@ -334,9 +328,7 @@ export class Node extends Core {
       this.emit("finalized", enacted, justification);
       this.pruning.beginIfDue();
       const { finalized } = told;
-      this.compiling = this.compiling
-        .then(() => this.chain.compileAhead(finalized))
-        .catch(orDropped);
+      this.compiling = this.compiling.then(() => this.chain.compileAhead(finalized)).catch(orDropped);
     }
     this.reportChanges();
     this.reports.review();

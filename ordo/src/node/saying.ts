@@ -79,7 +79,7 @@ export class Saying {
     return slots.at(clock.now + this.leadMillis);
   }
 
-  noteVerdicts(): void {
+  private noteVerdicts(): void {
     const { clock, slots, tree } = this.node.consensus;
     for (const [hash, { block, atTimer }] of this.whole) {
       if (tree.unexecuted.has(block)) continue;
