@@ -328,7 +328,9 @@ export class Node extends Core {
       this.emit("finalized", enacted, justification);
       this.pruning.beginIfDue();
       const { finalized } = told;
-      this.compiling = this.compiling.then(() => this.chain.compileAhead(finalized)).catch(orDropped);
+      this.compiling = this.compiling
+        .then(() => this.chain.compileAhead(finalized))
+        .catch(orDropped);
     }
     this.reportChanges();
     this.reports.review();
