@@ -105,7 +105,7 @@ What was seen of each fault up to `4c4be946`, with its figures and our guesses. 
   Letting such a block use only 1 should mend it, but changes the state, and has not been tried.
 - **Behind a flood of puts, ordinary payments take up to 9.6 s, and those that outbid it 8.6 s,** where we aimed for 9 and 8 (`signing-again.toml`, `many-addresses.toml`).
 - **Three attacks on the pool break their bounds on a shared machine:** `ghost-tips`, `table-squat` and `journal-flood` had a p99 of 9.0 to 10.2 s, where the bound is 9, and up to 3% of Kestrel's votes late.
-  On a quiet one they take 6.2 to 8.6 s ([results](../../docs/results/floods.md#attacks)). We have not traced which resource was short. To see: run four attacks' networks at once on 28 cores and one disk.
+  On a quiet one they take 6.2 to 8.6 s ([results](past-floods.md#attacks)). We have not traced which resource was short. To see: run four attacks' networks at once on 28 cores and one disk.
 - **A flood of puts can keep the price at its base.** A block is busy only if nearly all of it was signed at today's price, so a backlog, or 32 transactions with no expiry, makes the price fall. Ordinary wallets that set no expiry are enough. Payments still go first, but the flood is cheap (`untipped.toml`). It can also make `all-faults.toml` miss its bound on the price, as seed 91701 did.
 - **The bound of twice the quote needs a fresh quote.** A wallet that signs more than eight blocks after it, while the price rises, can pay more. So can one that signs that late across the upgrade, since version 2's base fee is 1.4 to 2 times version 1's. A transaction with no expiry pays the new base fee whenever it was signed.
 - **A single costly block can take Kestrel over five times the transfers.** The worst of five runs took 5.9 times, which was 0.8 s. We think that it was the first of its kind, which [waits for the JIT](../decisions/execution/fuel-prices.md#slow-signatures).

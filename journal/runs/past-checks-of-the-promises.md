@@ -4,6 +4,74 @@ These were the pages of results, and "current", "today" and "latest" speak of th
 
 [The list of promises](../../docs/promises.md) is checked in two ways: by `bin/promises`, and by the lab's scenarios.
 
+## Version 0.3.0, from `aaa3bdf2` to `c46d12df`
+
+**No run showed a fork, a differing root, a second signature, a lost payment or a wrong read.** Several missed a bound on time, and two nodes exited by themselves.
+Most runs had 7 cores of a busy machine, and shared those with other runs, so their times say little. Each covers none of the changes after its commit.
+
+### Its verdicts
+
+"Held" speaks only of these runs, and often of only a part of a promise. [The known issues](../../docs/known-issues.md) and [the limits](../../docs/limits.md) break more promises than were staged here.
+
+| Broken | How | Today |
+|---|---|---|
+| P22 | Every Ordo validator exited if 128 payments were pooled before slot 0 | Mended at `0f0f3981` |
+| P22 | A starved Kestrel exited at its start, once. We infer that its rehearsal of TLS timed out | That deadline is gone since `7168ead5`. We could not stage it again |
+| P22, P158 | On crowded cores Ordo answered up to 37 s late, and Kestrel twice after 9 s | Open: `ordo-arrears` |
+| P11 | Two machines that were restored with their mirrors lacked what they had signed since | [A limit](../../docs/limits.md#signing) |
+| P16, P18 | `progress` was lower on an old or empty disk. The finalized height never fell | Open: `status-progress-goes-back` |
+| P40 | Twenty nodes on 7 cores took 18.4 s to resume after a deep reorg | Open. Version 0.2.0 took 16.7 s there |
+| P54 | Under a flood from 256 addresses, Ordo left honest payments unanswered for 10 s | Open: `many-addresses-delay-ordo` |
+| P203 | `small-spam` and `ghost-tips` made payments late | [Open](../bugs/open/attacks-on-crowded-cores.md) |
+| P441 | A key that was imported without its history, on a machine that had once removed it, never voted | Mended at `94a3fbb6`. At `317281b2` it held in 6 of 6 tries, with seeds 73190 and 73191 |
+
+| Verdict | Promises |
+|---|---|
+| Held in the record, at `c46d12df` | P1 to P4, P6, P7, P9, P10, P12, P15, P17, P19, P21, P24 to P34, P36, P38, P39, P41, P42, P45, P48, P59, P61 to P63, P72, P390, P392, P393, P400 to P405 |
+| Held in the record, at `4f6962df` | P50, P312, P320, P321 |
+| Held in the records, at `aaa3bdf2` | P37, P49, P141, P163, P164, P166, P168, P201 |
+| Held in directed runs, at `aaa3bdf2` | P8, P67, P205 |
+| Held in directed runs, at `0f51c613` | P13, P70, P220, P440 |
+| Not exercised, or not judged one by one | P5, P14, P20, P23, P35, P43, P44, P46, P47, P51 to P53, P55 to P58, P60, P64 to P66, P68, P69, P71, P73 to P140, P142 to P157, P159 to P162, P165, P167, P169 to P200, P202, P204, P206 to P219, P221 to P232, P300, P310, P311, P322, P330 to P332, P340 to P344, P370, P371, P375, P376, P391, P394 to P396, P406, P420, P421, P430, P442 to P445, P455 to P457 |
+
+### Its runs
+
+Those at `aaa3bdf2` had its nodes, and a later recorder.
+
+| Run | Commit | Seeds | Result |
+|---|---|---|---|
+| `bin/promises record`, with an upgrade, a crowd and unread logs | `aaa3bdf2` | 73120 | **Failed** P22, by Ordo's exit. `doctor` caught 41 of 42 lies. The other fell where the record cannot judge, and is caught where it is now told |
+| `--acts short --preset fast` | `aaa3bdf2` | 73121 | **Failed** P22, by that exit and by late answers. All else held, over 19,646 transactions and 79,339 refusals for a busy network |
+| `--acts short,set-change,logs-that-nobody-reads` | `4f6962df` | 73181 | Held, but for that limit of P11 |
+| Nine acts on the fast preset, with a divergence | `c46d12df` | 73182 | Held |
+| `bin/promises power-cuts --minutes 8 --preset fast` | `4f6962df` | 73180 | Held through 226 cuts under load: 92 of a Kestrel, 101 of an Ordo and 33 of a signer. All 8,526 accepted transactions were kept |
+| `bin/lab up` in a fresh clone, and a node from the unpacked archive | `0f51c613` | | That node was healthy, and gave receipts for 50 of 50 payments |
+| The cases that first showed earlier bugs | `aaa3bdf2` | | 110 of 112 held, two of them once their chain began on today's program. Two could not be staged on crowded cores: `pruning-outlasts-catch-up` and `spread-nonces-trickle` |
+| Seven more, on operating many keys | `0f51c613` | | Held |
+| `bin/lab diff`, [5 million transactions](../../docs/differential-testing.md) each time | `aaa3bdf2`, `94a3fbb6` | 7601, 7605 | No difference |
+| `rolling-upgrade`, from 0.2.0 | `aaa3bdf2` | 73134 | Passed. Its longest pause was 1.9 slots |
+| `upgrade-during-restarts` | `aaa3bdf2`, `0f51c613` | 73131, 73173 | The first **fell 80 s behind** on six crowded cores with no start cache, and we ended it. The second passed, on seven |
+| `deep-reorg` | `aaa3bdf2` | 73130, 73132 | The first was void, by Kestrel's exit. The second **failed** only on its time to resume. With that seed and those cores, 0.2.0 passed |
+| `floods/signing-again` | `aaa3bdf2` | 73102 | Passed |
+| `floods/many-addresses` | `aaa3bdf2` | 73101 | No violation, but **missed** the outbidders' p99: 23.6 s against 13. Version 0.2.0 had 35.3 s, on cores that were more crowded still |
+| `bin/attack made-up-offers` | `aaa3bdf2` | 73111 | Withstood |
+| `small-spam`, `ghost-tips` | `aaa3bdf2` | 73111, 73110 | **Breached** on time alone, with a p99 of 13.8 and 20.1 s against 9, at a load average of 100. They were not run again, nor on 0.2.0 |
+
+Three scripts are not in this repository:
+
+- **A second recorder,** with a ledger of its own, ran seven mixed nodes and a signer on the fast preset, at `aaa3bdf2` with seed 73140. It had 141,094 transactions, 22 sets, and 7 acts of kills, splits and empty disks. It found only the late answers and the lower `progress` above.
+- **Keys were moved** 85 times between two running nodes and a signer, at `0f51c613` with seeds 73170 to 73172, on both presets, while a listener checked 30,516 votes and 2,098 seals.
+  Commands and nodes were killed midway, in splits and stalls, across changes of set, behind a sentry and with a shared mirror. One file was also imported on two machines, and stale ones again. Seed 73171 **failed** P441, as above.
+- **The trees** ran on 14 processes, with five keys behind two sentries and a node of 0.2.0. Roots were killed, paused, muted and cut apart, beside twins, stalls and a divergence. All 27,342 accepted payments were finalized without being sent again, and nobody dialled the hidden validator.
+  That was at `6875ff8d` with slots of 1.5 s and seed 73161, and at `0f51c613` on the fast preset with seed 73174.
+
+### What it left out
+
+- The other attacks in their full forms, and eleven of the thirteen floods. `bin/test` has the attacks' short forms, and opens every stored format.
+- Programs of version 2, roots of the trees that lie, and trees of more than 14 nodes.
+- The record with all its acts, wrong clocks, failing disks, a pair's disputes, the fuzzers and the trials.
+- Faults at over 400 payments a second, but for bursts.
+
 ## Version 0.2.0, from `2e2721c6` to `e0108730`
 
 **No run showed a fork, a differing root or a lost finalized block. One bug got honest keys slashed, and [one form of it lasts until a network has left 0.2.0](../../docs/known-issues.md#second-signatures).** The first table has every promise that broke.

@@ -1,6 +1,7 @@
 import type { Case } from "../harness/case.js";
 import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { substitute } from "./bad-upgrade.js";
+import { batchAllIndexed } from "./batch-all-stops-indexer.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
 import { failover, overheardFailover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
@@ -37,4 +38,5 @@ export const CASES: Case[] = [
   joinedNode,
   refusedForFunds,
   subsquidDates,
+  batchAllIndexed,
 ];

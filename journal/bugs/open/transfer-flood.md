@@ -2,7 +2,7 @@
 
 **Found by** the first measurement of the floods.
 
-**How it shows.** At one and a half times what blocks hold, a tenth of ordinary payments never got in ([results](../../../docs/results/floods.md)).
+**How it shows.** At one and a half times what blocks hold, a tenth of ordinary payments never got in ([results](../../runs/past-floods.md)).
 Three scenarios then stopped judging those payments, until the first review called that [an excuse](../fixed/excused-failures.md).
 
 **Cause.** The flood's transfers pay what wallets pay, and rank with them. A payment that misses its first blocks falls behind all that is signed at later prices.

@@ -63,7 +63,7 @@ Both paths used a small Java library of curve arithmetic, which took five to six
 | With a point that is unreduced, or of small order | Up to 224 | 183 | The small library alone |
 | sr25519 | 250 | 116 | libsodium's Ristretto255, which needs no JIT |
 
-The attack's odd signatures all had ordinary points, so it would now have missed the slowest path. We added unreduced ones, which are [its costliest blocks](../../../docs/results/floods.md#the-costliest-blocks).
+The attack's odd signatures all had ordinary points, so it would now have missed the slowest path. We added unreduced ones, which are [its costliest blocks](../../runs/past-floods.md#the-costliest-blocks).
 Trusting BouncyCastle's "no" makes a stricter version of it a fork, so a test tries every part of small order in the key and in R.
 
 - **We did not write our own curve arithmetic,** though we expected about 60 µs from it.
