@@ -52,3 +52,7 @@ In that run some Ordos on the slowest hosts were over 20 s behind even at 2,000 
 The checker counted 37,465 payments as never finalized. Its promise that what was accepted is kept held: 4,874 were unfinished and still kept. We kept its report and logs, but not its 500 MB of records.
 
 Three records of 162 MB took up to four minutes to upload over the lossy links, and the first of those overlapped the second run. Lift the delay and loss before gathering. The two runs took 49 core-hours.
+
+## The release's run
+
+**The question.** 54 validators now carry 4,000 a second with none refused. Do 600, with their hops and their 3,000 votes a second, and do the two musts still hold? `limits.toml` runs once, at `afa24df7`.
