@@ -40,4 +40,4 @@ Once warm, checking takes 6 to 40 ns a byte, against H9's 50 fuel. A list of the
 The optimizer is not linear even within the weights. With 1,024 locals set between 4,000 branches it took 24 s and 790 MB, and a function of 26,000 loops took over 40 s.
 It runs in the background, only for a function that is hot, and changes no result. We know of no way to turn it off for one function. Like [the loop of cache misses](ordo-costs.md#what-was-not), only the council can bring such a program.
 
-Each thread meters a program for itself, at its first call, and none does so ahead for `:code:next`. With the slower meter, the block that enacted 4 MiB took 1.2 s to import in a mixed network, and one author lost its slot. That was not timed again.
+One thread [compiles `:code:next` for all](ordo-in-series.md), ahead of its enactment. Any other program is metered by each thread for itself, at its first call.
