@@ -8,7 +8,6 @@ import java.util.function.Function;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
-import kestrel.crypto.SigningKey;
 import kestrel.node.config.Config;
 import kestrel.node.keys.Keystore;
 import kestrel.protocol.OperatorError;
@@ -73,7 +72,7 @@ public final class ValidatorCommand {
       @Option(names = "--key", paramLabel = "KEY", description = "Which, if the node has several.")
           @Nullable Key key,
       @Mixin ConfigOptions options) {
-    SigningKey.loadAhead();
+    AccountKey.loadAhead();
     Config config = options.readAsAnyUser();
     Hash genesis = GenesisFile.header(config.genesis()).hash();
     Call.Register consent = AccountKey.consent(new Keystore(config).seedOf(key), genesis, account);

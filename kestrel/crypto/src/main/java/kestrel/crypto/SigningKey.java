@@ -36,11 +36,6 @@ public final class SigningKey {
     return new SigningKey(seed.clone());
   }
 
-  /** Loads the libraries that sign, on another thread, for a command that first opens its key. */
-  public static void loadAhead() {
-    Thread.ofPlatform().daemon().start(() -> fromSeed(new byte[SEED_BYTES]).sign(new byte[0]));
-  }
-
   public Key key() {
     return key;
   }

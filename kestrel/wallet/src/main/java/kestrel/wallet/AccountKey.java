@@ -38,4 +38,10 @@ public final class AccountKey {
   public Transaction sign(Draft draft) {
     return draft.sign(secret);
   }
+
+  /** Loads the libraries that sign, on another thread, for a command that first opens its key. */
+  public static void loadAhead() {
+    byte[] blank = new byte[SigningKey.SEED_BYTES];
+    Thread.ofPlatform().daemon().start(() -> SigningKey.fromSeed(blank).sign(blank));
+  }
 }
