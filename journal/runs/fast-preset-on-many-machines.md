@@ -56,3 +56,5 @@ Three records of 162 MB took up to four minutes to upload over the lossy links, 
 ## The release's run
 
 **The question.** 54 validators now carry 4,000 a second with none refused. Do 600, with their hops and their 3,000 votes a second, and do the two musts still hold? `limits.toml` runs once, at `afa24df7`.
+
+**They did not, on the hosts that we got:** 1.42 s at 2,000, 2,607 of 4,000 finalized, and 3.44 s around the crash. [Where the time went](where-the-time-goes.md#the-release-afa24df7-seed-7703). The run took 290 core-hours.

@@ -280,7 +280,7 @@ A Kestrel sent 20 Mbit/s on average. The busiest sent 89 at 2,000 a second, 107 
 **Why the last were last.** Of the last tenth to import at 2,000 a second, 93% were Ordos and 40% were on slow hosts. For 65% the block came late, and for 35% the import was slow. At 4,000 the import was slow for 78%.
 The slowest 1% of payments missed a slot: they waited 0.69 s for a block, and were otherwise like the rest.
 
-## What stands in the way
+### What stood in the way then
 
 | Gap, with trees | Measured | Limit | What might close it |
 |---|---|---|---|
@@ -290,6 +290,62 @@ The slowest 1% of payments missed a slot: they waited 0.69 s for a block, and we
 | From the seal until half hold the block | 100 ms | 40 to 70 | Blocks still go by the mesh |
 | From two thirds importing to finality | 240 ms | 145 | Hops up and down the trees, and checking only a quorum |
 | Three validators on a host | At 4,000 offered, threads wait for a core as long as they run | | One to a host, which the largest cluster cannot give at eight cores each |
+
+## The release: `afa24df7`, seed 7703
+
+Since the last run a laden author gives way, hubs keep their children, Ordo announces before it stores, and both doors have changed. [54 validators](fast-preset-on-many-machines.md#before-the-releases-run) then carried 4,000 a second.
+
+**It was worse than the last run at every rate, and on worse hosts.** They were a generation older, 79 to 117 were slow at a time against 36 to 62, and the median host lost 10% of its cores to other tenants against 4%.
+So this run cannot tell the changes from the hosts. We had no room to run the old build on them, and a regression at 600 is not ruled out.
+
+| Offered a second | 1,000 | 2,000 | 4,000 | Limit |
+|---|---|---|---|---|
+| Finalized a second | 984 | 2,011 | 2,607 | |
+| Refused at least once | 0% | 0% | 53% | |
+| **An accepted payment's wait, s** | 0.75; 1.15 | 0.86; 1.42 | 4.11; 12.45 | 0.51; 0.80 |
+| Of that, until its block is begun | 0.31; 0.67 | 0.34; 0.78 | 2.64; 11.08 | 0.24; 0.49 |
+| Building | 0.02; 0.09 | 0.03; 0.15 | 0.07; 0.32 | 0.005 |
+| Reaching the wallet's node | 0.08; 0.18 | 0.10; 0.20 | 0.17; 0.60 | 0.04; 0.10 |
+| Importing there | 0.01; 0.06 | 0.01; 0.07 | 0.03; 0.42 | 0.005 |
+| Waiting there for votes | 0.32; 0.48 | 0.36; 0.54 | 1.17; 1.96 | 0.21 |
+| Slots with a finalized block | 50 of 50 | 82 of 82 | 52 of 70 | |
+| Built by a Kestrel, ms | 12; 24 | 9; 209 | 78; 261 | 5 |
+| Built by an Ordo | 26; 180 | 49; 254 | 250; 365 | 5 |
+| **Received** by half | 112; 273 | 143; 371 | 319; 573 | 45; 75 |
+| By 90% | 168; 347 | 202; 414 | 620; 915 | 105 |
+| By the last | 5,278; never | 6,948; 17,222 | never; never | 105 |
+| **Imported** by half | 138; 292 | 187; 402 | 433; 727 | 50; 80 |
+| By two thirds | 163; 337 | 217; 425 | 571; 858 | 110 |
+| By 90% | 226; 368 | 302; 503 | 1,316; 2,107 | 110 |
+| By the last | 14,396; never | 51,112; 81,752 | never; never | 110 |
+| **Prevote heard** from half | 287; 450 | 345; 556 | 1,048; 1,427 | |
+| From 90% | 557; 696 | 642; 1,174 | 2,249; 3,080 | |
+| From the last | 191,571; 201,571 | 155,171; 171,571 | 108,371; 121,571 | |
+| **Precommit heard** from half | 436; 623 | 504; 1,057 | 1,463; 2,214 | |
+| From 90% | 669; 881 | 770; 1,382 | 2,744; 5,900 | |
+| From the last | 191,947; 201,947 | 155,547; 171,947 | 108,747; 121,947 | |
+| **Finalized** by half | 448; 633 | 525; 1,108 | 1,591; 2,352 | 255; 285 |
+| By 90% | 542; 747 | 626; 1,223 | 2,195; 2,943 | 315 |
+| By the last | 16,791; never | 56,307; 85,326 | never; never | 315 |
+
+In the burst 3,026 were finalized a second, and 82% were refused. At 2,000 again, 8 to 18 s later, the p99 was 1.12 s and none was refused, where the last run had 2.39 s and 12%. Around the crash the median was 1.59 s and the p99 3.44.
+
+**What the machines did** at 2,000 a second. The median host gave 37% of its cores to programs and 14% to the kernel, waited on its disk for 1%, lost 10%, and idled for 34%. A Kestrel used 0.99 cores and an Ordo 1.28, and each one's threads waited for a core about as long as they ran.
+At 4,000 they used 1.23 and 1.79, and waited for 1.75 and 1.85. The busiest node sent 87 Mbit/s at 2,000, and 90 at 4,000.
+
+**Why the last were last.** Of the last tenth to import at 2,000, 88% were Ordos and 93% were on slow hosts. For 81% the import itself was slow.
+
+**The checker found three violations, all on one host,** which lost 64% of its cores and gave its three validators 1.7. Its two Ordos took 1 to 2 ms to import a payment, which is slower than the chain. Neither was ever heard to vote, and one finalized nothing for 69 s around its restart.
+That is [`starved-node-falls-behind`](../bugs/open/starved-node-falls-behind.md). Nothing was lost, and every check of safety held.
+
+### What stands in the way
+
+| Gap | Measured | Limit | What might close it |
+|---|---|---|---|
+| An Ordo's import at 4,000 offered, and the time until it seals its own block | 180 and 250 ms, in a slot of 400. 18 of 70 slots are lost | About 20 each | Less work for each payment, or a host to itself. Giving way moved authoring to the Kestrels, which built 36 of 52 blocks with 35% of the keys, but a quorum still needs half of the Ordos |
+| From two thirds importing until their prevotes are heard, at 4,000 | 620 ms, against 170 at 2,000 | About 70 | Not traced. A round that begins late may be most of it |
+| With 30% down | Votes take 1.04 s at the median, against 0.36 | | A quorum then needs 401 of 420, so it waits for nodes on nearly the slowest hosts. No change to the network mends that |
+| The wait for a block, p99 at 2,000 | 0.78 s | 0.49 | Shorter slots, which need the first row |
 
 ## The rehearsal, and what went wrong
 
