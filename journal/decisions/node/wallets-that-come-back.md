@@ -30,7 +30,7 @@ The record of `till.toml` was not kept, so that it was the same is an inference.
 | It refuses for three quarters of each T, and takes for one | **Chosen,** in place of the 512. It needs no count, and no guess at what either costs |
 | What comes back may join the long queue | **Chosen.** See below |
 | A quicker refusal | Not built. Its profile is flat: parsing, the program's name, the error's text and Netty each take a fifth or so. We estimated a gain of 18% from the simple savings |
-| Ask for longer waits when many are refused | Not built. The lab's wallets soon wait 5 s anyway, and a missing nonce would come later |
+| Ask for longer waits when many are refused | Not built then. The lab's wallets soon wait 5 s anyway, and a missing nonce would come later. [It came later](paying-for-needed-votes.md#what-changed) |
 
 A held address keeps a queue of about a second, which is less than a network near its limit needs. While wallets retry, the address stays held until all have been served.
 So any load between what the short queue carries and what the long one does was refused for ever after one pause. That is by reasoning: we did not stage it apart.
@@ -52,7 +52,7 @@ So an address is now released when a payment comes back and finds room, and the 
 If both kinds share an address in an overload, its queue will swing between the two bounds. We have not run that.
 
 Only a unit test shows this release at work. A second cold `cost.toml`, with it, never caught up while its load lasted: it carried 2,230 to 2,790 a second, with a p99 of 53 s, and then finalized everything and passed the checker.
-Its wallets tried up to 34,000 times a second, on the cores that the validators had too. We take that for a slower spell of the machine, since nothing is released while the long queue refuses, but we did not repeat it.
+Its wallets tried up to 34,000 times a second, on the cores that the validators had too. We take that for a slower spell of the machine, since nothing is released while the long queue refuses, but we did not repeat it. **That was wrong:** [its nodes had stopped reading their main peer](paying-for-needed-votes.md).
 
 ## Other scenarios
 

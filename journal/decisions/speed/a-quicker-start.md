@@ -83,3 +83,29 @@ So nothing waits between listening and the first import: the cores are taken. Co
 | `0f51c613d`, with only the quick compiler | 2.2 to 2.4 | 6.0 to 6.8 | 7.9 to 8.7 |
 
 So even with no optimizing compiler at all, 7 s is missed. And the JVM has no supported way to hold that compiler back for a few seconds and then let it go. The claim, which takes 1 to 3 s after catching up, would have to overlap the import.
+
+### The claim beside the import
+
+A node put off its rest in arrears only until the 2T were served, and a resting node signs no heartbeat. So its claims went out 16 in each U, or once it had caught up.
+It now puts the rest off until each key has beaten with its claim, still for at most 5T (`e6bcf0a86`). In a trace the claims went out 1.7 s after it listened, and were final among the blocks that it was importing anyway.
+
+| Crowded cores, 150 keys | Restarts | From being caught up to voting, s | Voting after, s |
+|---|---|---|---|
+| `d0e2cd2ae`, at 2,000 a second | 5 | 1.1 to 2.0 | 7.3 to 8.7 |
+| With the change | 2 | 0.9; 1.1 | 5.8; 7.7 |
+| `0d38a7a2a`, at 2,400 a second | 3 | 1.1; 1.7; 1.9 | 8.2; 8.6; 10.1 |
+
+These were not alternated, and the last row shows no gain. So it is half a second at most, and not proved. Signing logs are also made without streams now, since reading them was a third of the main thread's work. We did not time that alone.
+
+| Other tries, alternated, three restarts each | Voting after, s |
+|---|---|
+| As it was | 8.7; 7.4; 7.9 |
+| Without huge pages, whose zeroing was 4% of the start | 6.6; 7.4; 8.6 |
+| Without replaying the cache's profiles | 9.2; 8.1; 9.1 |
+| [Never putting profiling off](lanes-that-stay-cold.md). Kept, for its own reason | 7.0; 7.1; 8.3 |
+
+A start at 2,000 a second took 12 s of CPU in its first 8. The optimizing compiler had 19%, the quick one 14%, executing ahead 13%, opening files 10% and the consensus thread 9%. Classes that missed the cache, and linking, were 2%, so a longer rehearsal has little to gain.
+We did not try a compiler directive that excludes the optimizing compiler at first. As far as we know, the JVM never asks again about a method that it has excluded.
+
+**What stands in the way** is still CPU. With a core for each node, as in `half-down`, the compilers took 4.4 of the first 10.7 s, and the consensus thread waited for a core four times as long as it ran.
+Finality returned 3 s after the last missed payments were imported, so the protocol's waits are the lesser part. Machine code in the start cache would remove most of that, and JDK 25 cannot keep it.
