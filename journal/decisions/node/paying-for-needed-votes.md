@@ -7,7 +7,7 @@ All figures are single runs on crowded cores. Trust only large differences.
 
 ## The trace
 
-`d0e2cd2ae` did it again, on three cores and on four. The node with 599 keys finalized each block 0.2 to 0.6 s after its slot. The other two got its blocks later and later, by up to 9 s, even blocks of nine payments.
+`d0e2cd2ae` did it again, on three cores and on four. The node with 599 keys finalized each block 0.2 to 0.6 s after sealing it. The other two got its blocks later and later, by up to 9 s, even blocks of nine payments.
 They imported one every 0.7 s. That is the time in which a peer pays for one round.
 
 | | ms of priced work a second |
@@ -29,7 +29,7 @@ The door then did as it should. It saw payments unfinalized for seconds, and let
 | No charge for a vote that seems needed when it comes | Not built. One member could have thousands of rival votes checked at once, for nothing |
 | Give the price back once a vote proves good, new, and within a round of the node's own | **Chosen** (`4d7460045`). The set and the rounds bound those |
 
-Wallets that were refused came back within a second, up to 36,000 times a second, and refusing them took a third of a core or more. What is refused again is now asked to wait 2U to 4U (`245d85c9c`).
+Wallets that were refused came back within a second, up to 36,000 times a second, and the RPC threads took over half a core. What is refused again is now asked to wait 2U to 4U (`245d85c9c`).
 The long queue holds 3U of work, so it does not run dry meanwhile. The price is that such a payment is up to 3U later once the overload has ended.
 
 | A cold `cost.toml` on four cores, offered 4,000 a second from 30 s | `d0e2cd2ae` | `b25d0309` |
