@@ -112,3 +112,13 @@ What is left is flat. In that profile of 181 µs the largest single methods were
 
 **`fast/cost.toml` did not settle on that host.** In all six runs, of both versions, `pool-check` was busy and the wallet's `rpc` took 87 to 146 µs. They finalized 2,884 to 4,008 a second, with no node over 1.6 cores.
 We later saw the same on crowded cores, and two faults were found in such runs: [lanes that stayed cold](lanes-that-stay-cold.md), and a peer that was paused for supplying many good votes. So those figures are probably of a backlog.
+On the benchmark machine at `3e35be7e9`, with 16 cores, it still finalized only 3,500 to 3,750 a second, so want of cores is not the cause there. That commit has neither mend, nor this page's last two changes.
+With all four, at `d22c07a02`, one run on four crowded cores built a backlog of 54,000 while it warmed, and cleared it at 4,345 a second, for 207 and 313 µs for each offered. So we have no figure for that scenario in calm.
+
+**Bytes written.** On a state of 40 GB a payment wrote 3,112 bytes over 700 s, where the target is 3,000. That run has no figures by thread, and [rows are most of it](two-paths.md#not-done) on smaller states. We changed nothing:
+
+| Option | Bytes saved | Against it |
+|---|---|---|
+| Merge 24 tables at once | About 100, measured above | A search for an unknown hash reads three times the filters |
+| Write the indexes with no log | About 80, by count | After a crash the index by nonce needs states that may have been pruned |
+| Write the upper branches only now and then | [Up to 400](rows-as-patches.md), by count | It changes what is stored |

@@ -65,7 +65,7 @@ None of these was built.
 
 | Option | Why not |
 |---|---|
-| A lock for each group of senders | At 9 µs the one lock allows over 100,000 a second, and the builder's thread, at 11, comes first. Eviction, the rooms and the wait limit each compare all senders, so they would need a second lock or a weaker promise |
+| A lock for each group of senders | At 9 µs the one lock seemed to allow over 100,000 a second, and the builder's thread, at 11, comes first. Eviction, the rooms and the wait limit each compare all senders, so they would need a second lock or a weaker promise |
 | The engine shares the pool's record | It is replayed from its events, and in the simulator many engines hold one transaction. So it has one table of its own, where it had two. Copies keep their entry, which only a node's own transactions have |
 | A queue of offers for each peer | 34 peers times a full pool, and work for each peer at each arrival |
 | Cutting the old sweep into slices | No long pause, but a payment's wait would grow with the pool |
@@ -103,7 +103,7 @@ A cheaper first step is to close finalized records outside it: that and a block'
 
 ## What stands in the way
 
-**The rate.** Sixteen cores now carry [about 39,000 a second](../../../docs/results/rate.md), and the builder is the limit after all. It also waits for the pool's lock while a block is enacted and finalized, which we put at 75 ms of a slot.
+**The rate.** Sixteen cores now carry [about 40,000 a second](../../../docs/results/rate.md). The builder is the limit after all, and [the lock](#the-lock-measured-again) comes close behind. The builder also waits for that lock while a block is enacted and finalized, which we put at 75 ms of a slot.
 
 **A node's CPU at 4,000 a second** misses both musts. One run of `lab/scenarios/fast/cost.toml`, at e5b0bea8 with slots of 500 ms, shared four crowded cores with the lab and had a profiler on:
 
