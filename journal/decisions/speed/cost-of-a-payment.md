@@ -113,7 +113,10 @@ What is left is flat. In that profile of 181 µs the largest single methods were
 **`fast/cost.toml` did not settle on that host.** In all six runs, of both versions, `pool-check` was busy and the wallet's `rpc` took 87 to 146 µs. They finalized 2,884 to 4,008 a second, with no node over 1.6 cores.
 We later saw the same on crowded cores, and two faults were found in such runs: [lanes that stayed cold](lanes-that-stay-cold.md), and a peer that was paused for supplying many good votes. So those figures are probably of a backlog.
 On the benchmark machine at `3e35be7e9`, with 16 cores, it still finalized only 3,500 to 3,750 a second, so want of cores is not the cause there. That commit has neither mend, nor this page's last two changes.
-With all four, at `d22c07a02`, one run on four crowded cores built a backlog of 54,000 while it warmed, and cleared it at 4,345 a second, for 207 and 313 µs for each offered. So we have no figure for that scenario in calm.
+With all four, at `d22c07a02`, one run on four crowded cores built a backlog of 54,000 while it warmed, and cleared it at 4,345 a second, for 207 and 313 µs for each offered.
+On the benchmark machine it then [kept the rate in all three runs](../../runs/beside-7cca5b06.md), at `0d38a7a2a`. In the two whose host was not short of time, a validator took 158 and 179 µs, and the wallet's node 213 and 219. We cannot say how that gain divides among the four changes.
+
+**So both targets are missed, by half and by a quarter.** Of the 158, admitting takes 39, `consensus` 22, votes' signatures 20 and speculation 18. Those four come to 99 of the 105 allowed, before any block is imported or stored.
 
 **Bytes written.** On a state of 40 GB a payment wrote 3,112 bytes over 700 s, where the target is 3,000. That run has no figures by thread, and [rows are most of it](two-paths.md#not-done) on smaller states. We changed nothing:
 

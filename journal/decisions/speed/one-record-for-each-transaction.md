@@ -90,7 +90,7 @@ One run of `bin/lab bench rate --cores 3 --most-rate 16000 --connections 8`, at 
 | RPC's threads wait for it | 102 |
 
 The lock was held for a quarter of the time. The waits are overstated, since a holder often lost its core.
-But a tenth of the work is under the lock, here as in the profile above, and sixteen cores spent 190 µs on a payment. So we put it at 18 µs there: **held for about 70% of the time at 39,000 a second, and a ceiling near 55,000.** That is inferred, and no run on sixteen cores had a profiler.
+But a tenth of the work is under the lock, here as in the profile above, and sixteen cores spent 164 to 190 µs on a payment. So we put it at 16 to 18 µs there: **held for about 70% of the time at 40,000 a second, and a ceiling of 55,000 to 60,000.** That is inferred, and no run on sixteen cores had a profiler.
 
 So our "over 100,000" above was wrong for that machine. The lock does not stand in the way of 35,000, and it does of 70,000. It was not split, for want of time and of sixteen cores to judge it on.
 A cheaper first step is to close finalized records outside it: that and a block's arrival each hold it for a whole block at once, just when the builder wants it.

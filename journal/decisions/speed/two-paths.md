@@ -46,6 +46,8 @@ A program of twenty lines then showed it: on that host (Linux 6.18 in a VM), 95 
 
 Neither remedy is in the node. Spinning burns a shared host. Pinning ties a duty to a core that another tenant may take, and was not tried on a crowded machine. Shorter time slices (`sched_setattr`) made a waker lose more in a test on one core.
 
+The prevote still misses its 30 ms there. [Optimizing a block's code sooner](cost-of-a-payment.md#unoptimized-code-and-waking-up) took about a quarter off the processor time of `import` on our own machine, and was not timed on that host.
+
 ## Each change
 
 | Change | Its own gain |
