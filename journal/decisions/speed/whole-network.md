@@ -5,7 +5,7 @@
 **The question.** One machine of 32 cores holds about fifty loaded nodes, and nearly each is a peer of every other. So it cannot say what many hops, real links that lose packets,
 and 600 separate voters add to the wait. Nor can it say whether 3,600 nodes find each other, at the start, after a power cut or after a partition. We first rehearse on 15 hosts, to learn how many cores the whole needs.
 
-[The results](../../../docs/results/scale.md) have the large runs. This is how we came to them.
+[The results](../../../docs/results/scale.md) have the last large run. This is how we came to it.
 
 ## What the lab needed
 
@@ -37,6 +37,43 @@ The `-tenth.toml` files have since been laid out for 18 hosts, and have not been
 - **BBR suits these links badly.** They are idle between bursts, so we saw it pace them at 1.6 Mbit/s, some with a window of four packets. We chose `cubic` on that and on one pair of runs.
 - **Catching up is bound by CPU.** We kept the deadline of 90 s, the load and the outage, and gave the restarting nodes 0.58 cores each in place of 0.33.
   After the first rehearsal we also moved the cut 12 s later, since it had begun within the outage's window.
+
+## The first large run
+
+This is one run of `49f8d6f2`, with seed 1, before the changes that the fast preset's figures include. No transaction was lost, and every check of safety held. **But it failed the history checker.**
+
+| `many/whole.toml`, 300 transactions a second | Must | Aim | Measured |
+|---|---|---|---|
+| p99 with 1% of the validators offline, over 60 slots | 8.5 s | 7 s | **8.32 s** |
+| p99 while 30% lose power for 60 s across an upgrade, until 90 s after the last host restarts | 11 s | 8 s | **9.48 s** |
+| From the heal of a region's 60 s cut to the finality of a new block | 12 s | 8 s | **15.6 s**, a miss |
+
+**The checker** found all 200,067 transactions finalized once, and 124 violations, all of the promise that each node finalizes within 90 s.
+Before the cut, 116 nodes had such a pause: 114 full nodes and two Ordo validators. All were on 14 hosts that had no idle core at the time, and 98 were catching up after the power cut.
+When the run ended, 75 s after the heal, 100 nodes had yet to finalize again. A node that is short of CPU falls ever further behind.
+
+**The heal** waits for the cut-off region to execute the other side's blocks, since no quorum can do without it. The slowest 4% of the validators had imported them only after 18 s.
+The first new slot also began 3 s after the heal, and its block was a backup's, 2 s late.
+
+### Where the wait and the cores go
+
+| Median; p99 | 3,600 nodes, 1% offline | The same, 30% down |
+|---|---|---|
+| Waiting for a block | 3.52; 6.83 s | 3.46; 6.82 s |
+| Building it | 0.09; 0.97 s | 0.12; 0.83 s |
+| Spreading | 0.16; 0.35 s | 0.18; 0.42 s |
+| Importing, at the wallet's node | 0.07; 0.33 s | 0.07; 0.30 s |
+| Voting, which includes waiting for Ordo's voters to import | 0.89; 1.27 s | 1.41; 3.68 s |
+
+| Mean for a node: Kestrel; Ordo | Validator, 1% offline | Full node with no wallets |
+|---|---|---|
+| Cores | 0.20; 0.30 | 0.09; 0.17 |
+| Its own memory, MB | 790; 340 | 860; 320 |
+| Sent, kB/s | 400; 250 | 64; 28 |
+
+**A rehearsal failed too.** It had 360 nodes on 15 hosts, so 24 restarted together on each that lost power. Thirteen Ordo full nodes then took 94 to 107 s to catch up, which is why such hosts got fewer nodes.
+Its three figures were 7.19, 7.43 and 8.5 s.
+Its musts were those of the time. Nine of its hosts lost over two cores to other tenants.
 
 ## What the full size added
 
@@ -100,3 +137,14 @@ A rehearsal on 18 hosts comes first, while there is still time to change the cod
 **The rehearsal,** of `d0e2cd2a` with seed 7701, passed the checker, and took 29 core-hours. Its three figures were 6.87, 8.49 and 9.8 s.
 After the heal the first foreign block came in 2 to 3 s. An Ordo then took 400 to 900 µs to import a payment, and a Kestrel 60 to 100. Ordos on the larger side spent 3 s on the other's losing fork, and then imported three rival blocks in the order of their arrival.
 With 30% down, the slowest payments spent 2.5 s waiting for votes.
+
+**The large run,** of `afa24df7` with seed 7704, gave 6.85, 7.39 and 10.6 s, against the first run's 8.32, 9.48 and 15.6. [The results](../../../docs/results/scale.md#600-validators-and-3000-full-nodes) have its stages.
+A backup's late turn is gone from the calm tail: the p99 of the wait for a block fell from 6.83 s to 6.13. With 30% down, the p99 of voting fell from 3.68 s to 1.55. The hosts differed, so neither is one change's own gain.
+The promise that failed the first run, that each node finalizes within 90 s, held.
+
+**It failed the checker, by our own mistake again.** A host gives its nodes 8 GiB, and 25 of them had filled that after 190,000 payments, at about 330 MB each. The first run had fitted, with as many payments, and we did not find which files have grown since.
+The rehearsal was four minutes shorter, and we had looked at its memory but not at its disks. The first host's nodes stopped at 679 s, and the rest from 704 s, a moment after finality had resumed. Each client stopped with the cause in its log, where the log still had room. Kestrel had warned of a low disk 10 s before.
+RocksDB's Java binding also printed a stack trace, `Illegal value provided for BackgroundErrorReason: 5`, when it began to recover from the failed write.
+
+The outside faults came late: the power cut took from 464.5 to 471.6 s, the cut began between 634 and 638 s, and the heal between 695.5 and 699. The heal's figure runs from 693 s all the same.
+The run took 430 core-hours, which left too few for another.
