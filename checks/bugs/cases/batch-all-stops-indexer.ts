@@ -25,7 +25,7 @@ export const batchAllIndexed: Case = {
       payer.transaction(site.genesis, 0, payouts),
     );
 
-    const words = [INDEXER, node.url.replace("http", "ws"), `${block.number}`];
+    const words = [INDEXER, node.url.replace("http", "ws"), `${block.number}`, "extrinsics"];
     const run = spawnSync(process.execPath, words, { encoding: "utf8", timeout: 60_000 });
     assert.equal(run.status, 0, run.stderr);
     assert.equal(run.stdout.trim().split("\n").length, 2);
