@@ -5,6 +5,20 @@ The raw figures behind [docs/results](../../docs/results/fast.md), and the runs 
 
 ## `till.toml`
 
+### At `afa24df7c`, seeds 6631 to 6633
+
+| Median / p99 / longest, s | New, 6631 | 6632 | 6633 | Old, 6631 | 6632 | 6633 |
+|---|---|---|---|---|---|---|
+| At 2,000 a second | 0.646 / 0.922 / 1.09 | 0.606 / 0.875 / 0.94 | 0.622 / 0.885 / 1.03 | 1.45 / 3.77 / 4.30 | 2.10 / 4.61 / 5.61 | 0.98 / 2.57 / 3.28 |
+| At 4,000 | 1.399 / 2.808 / 3.94 | 0.656 / 0.934 / 1.11 | 0.693 / 1.063 / 1.26 | 12.5 / 27.8 / 30.2 | 8.22 / 17.1 / 19.1 | 6.53 / 8.85 / 9.30 |
+| In the crash | 0.751 / 1.420 / 1.77 | 0.681 / 0.981 / 1.20 | 0.697 / 1.052 / 1.26 | 14.9 / 27.5 / 30.5 | 13.3 / 15.9 / 18.5 | 5.32 / 7.29 / 7.70 |
+| Finalized a second, at 4,000 | 4,106 | 4,001 | 3,997 | 3,237 | 3,477 | 3,691 |
+| Orphaned blocks | 3 | 0 | 1 | 27 | 34 | 26 |
+| Host wait | 380 | 8 | 38 | 80 | 234 | 4 |
+
+Each run finalized about 620,000 payments, lost none, and passed the checker. At 4,000 a second, programs and the kernel took about three quarters of the cores in every run.
+Seed 6631 failed its bound at 4,000 and was not run again. Its record went with the machine, so the host wait is all the evidence for a cause. The new version's host waits include 45 s of other benchmarks after each run.
+
 ### At `fa6b87e45`, seeds 6621 to 6623
 
 | p99, s | New | Old |
