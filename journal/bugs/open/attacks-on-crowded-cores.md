@@ -20,3 +20,7 @@ The test stays as it is: `bin/test` gives it four cores. The full form, with `--
 ## Why none has an expected failure
 
 Each fails by a bound on time, and only on a machine that is slow enough. Such a test would pass on one day and fail on the next, so `bin/test` judges no speed. The same holds for the attacks on the pool that make votes late on a busy machine.
+
+## `empty-blocks` and `idle-sockets`, at `afa24df7c`
+
+With seed 73450, on three cores each, honest payments had a p99 of 10.6 and 10.2 s. Every vote was on time. Only the first shared its cores. One more run of each, to keep the logs, gave 6.9 and 6.8 s, so neither is traced.
