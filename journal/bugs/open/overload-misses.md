@@ -12,7 +12,7 @@ These are in `lab/scenarios/excess/`, but for the last, and are expected to fail
 | `within` | 0.1% refused | 5.3%, nearly all in the 10 s after its step | 2,380 a second is nearly all that nodes of that age carry there |
 | `open` | 2,720 a second while the pool is full | 1,915 | See below |
 | `full-preset` | Refusals within 0.2 s | 0.45 s, on crowded cores | Not traced |
-| `floods/many-addresses` | A p99 of 13 s for outbidders | 23.6 s, on crowded cores | The Ordo that takes half of the wallets did not answer within their 10 s. From being sent to the Kestrel, those that we looked at took 2 to 9 s |
+| `floods/many-addresses` | A p99 of 13 s for outbidders | 14.9 s at `afa24df7c`, on four cores, and 23.6 s before | Nine of 605 were late, all sent within 6 s, early in the run, when blocks were backups'. Three were first sent to the Kestrel 10 s late, as when the Ordo gives no answer. The Ordo took the other six, and they missed two blocks. Why is not traced |
 
 ## The last runs, and the quiet ones before
 
