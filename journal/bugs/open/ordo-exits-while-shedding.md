@@ -4,6 +4,6 @@
 
 **How it shows.** At 4,000 payments a second, just after 30% of the keys were killed, two of the remaining Ordos exited within 5 s of each other. Each was behind, and was changing forks. Finality then stood until the killed nodes were back.
 
-**Cause.** An uncaught `TypeError`, when a node that sheds load works out which priority to want from its peers. Why is not traced.
+**Cause.** An uncaught `TypeError`, when a node that sheds load works out which priority to want from its peers. By reading, the size to which it shrinks blocks can be a fraction, and is used as an index. Rounding it up should cure that.
 
 **Test.** None yet: it was found in the last minutes.
