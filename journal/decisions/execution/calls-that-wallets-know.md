@@ -84,3 +84,10 @@ polkadot.js and Subsquid take it only from a digest item of BABE, Aura or a few 
 ## `compute.run`
 
 It is compiled out by one constant, and the edition for tests differs from the shipped one by one unit of fuel in a transfer. A setting in the genesis would have left it in every chain's metadata, where wallets offer it.
+
+## The checks ran on the first program
+
+Until `cc1cc323`, every chain of `checks/` began on version 1 unless its test named another. So most tests of the stock libraries, the guides and the bugs never met the program that real chains get. They now begin on the current one, and a test of an upgrade names the old. The attacks still use version 1.
+
+Four tests failed at the change, each for holding version 1's numbers or layout: two depths of the stack, a program that was no longer newer, an incident with no successor, and a schedule of the first program. They were given the current ones, or name version 1.
+It also showed a real bug, that [a `batchAll` stops Subsquid](../../bugs/open/batch-all-stops-indexer.md). The cure is one line of the program, but it changes state roots, and came after the last check. So the guide's indexer now reads only events, and listed all 224,000 transfers of 20 full blocks of such batches.

@@ -63,6 +63,9 @@ Each change's own gain is in local figures, on three cores of a machine with a l
 
 A class archive made for `prove` alone gave 1.05 s against 1.19, and lower compile thresholds nothing. What is left is the JVM's start and one stretching.
 
+**Loading the signing libraries during the stretching** gained about 0.06 s in eight alternating local runs, which is within their spread. On the benchmark machine `afa24df7` then took 0.99 to 1.04 s in nine runs, with a median of 1.01, so the aim is still missed.
+Of a local 1.1 s, the JVM and its cache take 0.2, the stretching 0.26, and picocli about 0.3. Picocli's classes are not in the start-up cache, probably because their format is too old for it.
+
 ## What went wrong, and what found it
 
 - A key whose log an import changed was first left out of one Keys, for every node. One that had just been given a new run took that short list for good. A tester met it on real processes. The simulator had not, since all its nodes make the offer.
