@@ -42,6 +42,45 @@ The three new records passed the checker.
 
 All six records passed the checker. On seed 6611 the new version refused 88% of the payments at least once at 4,000 a second. That seed was not run again.
 
+## The full preset, `regions-53-calm.toml`
+
+### At `afa24df7c`, seeds 7331 to 7333
+
+[The results](../../docs/results/network.md#one-machine) have the table. Each run finalized about 40,000 payments in 23 blocks, and orphaned none.
+
+| | New | Old |
+|---|---|---|
+| From 102 s: median wait, s | 4.04, 3.97, 4.00 | 4.34, 4.27, 4.27 |
+| Longest | 7.31, 7.04, 7.25 | 7.52, 7.34, 7.46 |
+| From 30 to 100 s: median wait | 4.12, 4.10, 4.15 | 4.48, 4.25, 4.34 |
+| Longest | 7.30, 7.60, 7.39 | 8.06, 7.46, 7.76 |
+| A Kestrel validator's cores | 0.202, 0.185, 0.197 | 0.218, 0.181, 0.188 |
+| An Ordo validator's | 0.200, 0.186, 0.198 | 0.206, 0.181, 0.196 |
+| The whole machine's CPU for a run, s | 2,532; 2,360; 2,528 | 2,452; 2,215; 2,314 |
+
+Up to 100 s the two versions cost the same. After it the old Kestrel's cost falls, and on two seeds the new one's does not. Threads were not recorded, so the cause is open.
+
+### At `920b2b56`
+
+This has 600 keys in 50 validators, 35% Kestrel, three wallets' nodes and four quiet full nodes, in three regions. All start cold into the load. It ran at `920b2b56`, on a VM with 32 cores of an AMD EPYC.
+Each cell has seeds 1, 2 and 3. The VM's host was very short of CPU during both runs of seed 2. Every run passed the history checker, and lost nothing.
+
+| From 102 to 132 s, but for the first row | Target | Result |
+|---|---|---|
+| p99 from 30 to 100 s | 8 s | 7.04, 7.99, 7.15 s |
+| p99 | 7.2 s | 7.14, **7.86**, 7.18 s |
+| Slot start to finality, median | 1.1 s | 1.05, **1.62**, **1.11** s |
+| A Kestrel validator's cores | 0.16 | 0.159, **0.195**, **0.162** |
+| An Ordo validator's | 0.22 | 0.19, **0.23**, 0.19 |
+| A quiet Kestrel's | 0.08 | **0.12**, **0.15**, **0.13** |
+| A quiet Ordo's | 0.14 | 0.13, 0.12, 0.10 |
+
+**Bold figures miss their target.** The window is five slots, and early: the JIT was still at work. Cores are the kernel's counts for each process.
+
+- **Finality** waits for Ordo, which imports in 0.55 s while all nodes share the cores, where Kestrel takes 0.1 s. Building takes up to 0.1 s, spreading 0.11 s, and the two votes 0.4 s.
+- **A validator's cores** go to [being woken for messages](../decisions/speed/cost-of-an-event.md#later-a-node-pays-for-being-woken), to signatures, and to the JIT.
+- **A quiet Kestrel** is [still compiling](../decisions/speed/cost-of-an-event.md#the-closing-comparison) its faster check of signatures. We have not measured this commit in a later window.
+
 ## One Kestrel on 40 GB, at `d0e2cd2ae`
 
 [The results](../../docs/results/member.md#on-a-state-of-40-gb) have the table. The machine allowed one run 15 minutes, so it measured for 700 s and not 1,800. The host wait was 1.8 s.
