@@ -85,19 +85,12 @@ final class PairPromises {
 
   private Set<Hash> arrivingBans = Set.of();
   private List<Integer> mustStayPresent = List.of();
-  private int untrustedKeys;
   private long wishedMillis = Long.MIN_VALUE;
-  private boolean isAtLiarsMercy;
   private Position lastVoted = Position.ZERO;
 
   PairPromises(World world, SimulatedSigner signer) {
     this.world = world;
     this.signer = signer;
-  }
-
-  /** Whether a lying node has had its way while its partner was absent, which is two faults. */
-  boolean isAtLiarsMercy() {
-    return isAtLiarsMercy;
   }
 
   /** The position of the last vote that was signed anew. */
@@ -244,18 +237,6 @@ final class PairPromises {
     lastRefused.get(seat).remove(id);
   }
 
-  /** Also after a step whose write failed, since the log may have taken it all the same. */
-  void noteTrust(SignerStatus status) {
-    boolean isLiarAlone =
-        (signer.shape == Shape.LYING || signer.shape == Shape.MAD)
-            && !status.nodes().getFirst().present();
-    if (isLiarAlone && status.untrustedKeys() < untrustedKeys) {
-      isAtLiarsMercy = true;
-      signer.keys().forEach(world.promises::excuse);
-    }
-    untrustedKeys = status.untrustedKeys();
-  }
-
   void finishStep(List<Delivery> deliveries, SignerStatus status, List<SigningLog> after) {
     for (int seat : mustStayPresent) {
       Promises.require(
@@ -264,7 +245,6 @@ final class PairPromises {
           signer,
           signer.nodes.get(seat));
     }
-    noteTrust(status);
 
     Map<Key, SigningLog> before = Map.copyOf(logs);
     for (SigningLog log : after) {

@@ -49,8 +49,7 @@ final class PairRun {
 
   /** Whatever a node has asked for, the log is not locked. */
   private void demandAVote(SimulatedSigner signer) {
-    boolean isExcused = signer.shape == PairPlan.Shape.TWINNED || signer.promises.isAtLiarsMercy();
-    if (!isExcused && world.scenario.changeEvery() == 0) {
+    if (signer.shape != PairPlan.Shape.TWINNED && world.scenario.changeEvery() == 0) {
       Position before = signer.promises.lastVoted();
       run.await(
           "a signer votes again",

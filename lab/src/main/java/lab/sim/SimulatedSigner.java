@@ -384,8 +384,6 @@ final class SimulatedSigner {
       deliveries = running.rules.finish();
     } catch (SignerException e) {
       world.note(this, "failed signer writes");
-      promises.noteTrust(running.rules.status());
-
       stop(world.dice.percent(50));
       world.agenda.after(world.dice.between(0, world.slots(1)), this::start);
       return;
