@@ -266,6 +266,12 @@ public final class SignerProcess {
     if (now.disputes() > before.disputes()) {
       log.error("ALARM: one client has a bug, since {}", now.dispute());
     }
+    if (Long.highestOneBit(now.refusedBeats()) > before.refusedBeats()) {
+      log.warn(
+          "{} heartbeats were not signed, since a node asks for more than its keys can need."
+              + " In a stall, those keys are not heard",
+          now.refusedBeats());
+    }
     // A twin that is at work shows new votes in every round, so this is said ever more rarely.
     if (Long.highestOneBit(now.lackedVotes()) > before.lackedVotes()
         || now.untrustedKeys() > before.untrustedKeys()) {

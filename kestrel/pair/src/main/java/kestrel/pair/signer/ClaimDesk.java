@@ -68,6 +68,12 @@ final class ClaimDesk {
     /** The keys that have come in this start, and have drawn no claim since (G14). */
     final Set<Key> undrawn = new HashSet<>();
 
+    /** For each key, the greatest claim that has been drawn, even before the key last came. */
+    final Map<Key, Claim> greatestDrawn = new HashMap<>();
+
+    /** For each key that has come, that claim as it was then. Blocks may have echoed it since. */
+    final Map<Key, Claim> stale = new HashMap<>();
+
     /** The admissions that may yet become the log's term on this node's word. */
     final Map<Key, Claim> unsaved = new TreeMap<>();
 
@@ -83,7 +89,9 @@ final class ClaimDesk {
     }
   }
 
-  final RunClaims drawn = new RunClaims();
+  /** The keys of which a claim has been drawn in the signer's present run. */
+  final Set<Key> drawn = new HashSet<>();
+
   final KeysInUse inUse;
 
   private final ChainParams params;
@@ -142,9 +150,6 @@ final class ClaimDesk {
     secrets.putAll(signer.claimSecrets(change.come()));
     come.addAll(change.come());
     sessions.values().forEach(session -> session.undrawn.addAll(change.come()));
-    if (!change.come().isEmpty()) {
-      drawn.noteKeyCome();
-    }
     mayHaveChanged = true;
   }
 
@@ -152,13 +157,14 @@ final class ClaimDesk {
     for (Session session : sessions.values()) {
       Stream.of(session.draws, session.admissions, session.unsaved).forEach(by -> by.remove(key));
       session.undrawn.remove(key);
+      session.stale.put(key, session.greatestDrawn.getOrDefault(key, Claim.ZERO));
     }
     Stream.of(secrets, strangers, overtakers).forEach(by -> by.remove(key));
     terms.forEach(by -> by.remove(key));
     mayRegainTrust.remove(key);
     come.remove(key);
     inUse.noteTrusted(key);
-    drawn.forget(key);
+    drawn.remove(key);
   }
 
   /** G14: what a node says of a key before that was said of an earlier time that it was here. */
@@ -168,6 +174,19 @@ final class ClaimDesk {
 
   boolean hasAdmitted(Seat seat, Key key) {
     return sessions.get(seat) instanceof Session session && session.admissions.containsKey(key);
+  }
+
+  /** The claim by which the node says that it was admitted, if no earlier block can echo that. */
+  @Nullable Claim freshAdmission(Seat seat, Key key) {
+    return sessions.get(seat) instanceof Session session
+            && session.admissions.get(key) instanceof Admission admission
+            && admission.claim.isGreaterThan(session.stale.getOrDefault(key, Claim.ZERO))
+        ? admission.claim
+        : null;
+  }
+
+  boolean isAnotherProcesses(Key key, Claim claim) {
+    return !ownRuns.contains(claim.run()) && isClaim(key, claim);
   }
 
   void start(Seat seat) {
@@ -209,8 +228,7 @@ final class ClaimDesk {
     Key key = word.key();
     Claim claim = word.claim();
     boolean isNews =
-        isClaim(key, claim)
-            && !ownRuns.contains(claim.run())
+        isAnotherProcesses(key, claim)
             && termOf(seat, key).isOvertakenBy(claim)
             && claim.isGreaterThan(overtakers.getOrDefault(key, Claim.ZERO));
     if (isNews) {
@@ -294,7 +312,7 @@ final class ClaimDesk {
             .toList();
     if (!due.isEmpty() && seat.draws.take(nowMillis)) {
       for (Draw draw : due) {
-        session.replies.add(draw(draw, session.run));
+        session.replies.add(draw(draw, session));
         session.draws.remove(draw.key());
         session.undrawn.remove(draw.key());
       }
@@ -305,13 +323,14 @@ final class ClaimDesk {
     return overtakers.containsKey(key) && terms.stream().anyMatch(own -> own.containsKey(key));
   }
 
-  private Drawn draw(Draw draw, long run) {
+  private Drawn draw(Draw draw, Session session) {
     ClaimSecret secret = requireNonNull(secrets.get(draw.key()));
-    Claim claim = secret.claim(draw.base(), run);
+    Claim claim = secret.claim(draw.base(), session.run);
     if (draw.withdraw()) {
       return new Drawn(draw.key(), secret.withdrawalOf(claim), true);
     }
-    drawn.add(draw.key(), claim);
+    drawn.add(draw.key());
+    session.greatestDrawn.merge(draw.key(), claim, GREATER);
     orders.add(new SigningRequest.LogClaim(draw.key(), claim));
     return new Drawn(draw.key(), claim.toChallenge(), false);
   }

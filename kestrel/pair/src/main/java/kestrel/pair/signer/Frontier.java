@@ -60,9 +60,6 @@ final class Frontier {
 
   private long setId;
 
-  /** The highest slot of a block that an honest member is known to have precommitted. */
-  private long provedSlot;
-
   /** The highest number that an honest member is known to have voted for. */
   private long provedNumber;
 
@@ -112,17 +109,20 @@ final class Frontier {
     return !position.isAfter(reached);
   }
 
-  /** A lost log's floors bar all below them, as a vote does (G8). */
-  boolean allowsFloors(Position position, long finalizedSlot) {
-    return allows(position) && !isUnprovedSlot(finalizedSlot);
-  }
-
   long provedNumber() {
     return provedNumber;
   }
 
-  boolean isUnprovedSlot(long finalizedSlot) {
-    return finalizedSlot > Math.max(wallSlot.getAsLong(), provedSlot) + behindSlots;
+  boolean isOfFollowedSet(List<Vote> votes) {
+    return !votes.isEmpty() && votes.getFirst().ballot().position().setId() == setId;
+  }
+
+  /** The precommit that a quorum of the followed set has signed, whose target is thus final. */
+  @Nullable Ballot decidedBy(List<Vote> votes) {
+    return commonestPrecommit(votes, setId) instanceof Ballot named
+            && areSigned(members.threshold(), votes, named::equals)
+        ? named
+        : null;
   }
 
   // The partner's word.
@@ -199,16 +199,18 @@ final class Frontier {
   /**
    * A node that has joined or pruned lacks the ends of some sets, so the latest proofs are asked
    * for beside the next one.
+   *
+   * @param needsSet whether the members of the node's own set must be learned, and not just its
+   *     round
    */
-  List<Ask> askOfNode(Progress node, boolean awaitsFloors, long nowMillis) {
+  List<Ask> askOfNode(Progress node, boolean needsSet, long nowMillis) {
     Position position = node.position();
     List<Ask> asks = new ArrayList<>();
     if (areBlocksDue) {
       areBlocksDue = false;
       vouchedFor.keySet().forEach(block -> asks.add(new AskBlock(block)));
     }
-    boolean isProved =
-        awaitsFloors ? allowsFloors(position, node.finalizedSlot()) : allows(position);
+    boolean isProved = needsSet ? setId >= position.setId() : allows(position);
     if (!isProved && nowMillis >= askNodeMillis) {
       askNodeMillis = nowMillis + retryMillis;
       awaitedSets.clear();
@@ -229,7 +231,7 @@ final class Frontier {
         if (shownSet == position.setId() && !allows(position) && hasBegun(position, votes)) {
           reach(position);
         }
-        if (shownSet < position.setId() || isUnprovedSlot(node.finalizedSlot())) {
+        if (shownSet < position.setId()) {
           findVouchedFor(votes, shownSet);
         }
       }
@@ -263,14 +265,12 @@ final class Frontier {
     }
   }
 
-  /** A change block of the node's own set may yet lose to another, so it proves only its slot. */
+  /** A change block of the node's own set may yet lose to another. */
   private void takeVouchedFor(Header shown, Position position) {
-    if (vouchedFor.remove(shown.hash()) instanceof Ballot named) {
-      provedSlot = Math.max(provedSlot, shown.slot());
-      if (shown.announcement() instanceof ValidatorSet set
-          && named.position().setId() < position.setId()) {
-        enter(named.position().setId() + 1, set);
-      }
+    if (vouchedFor.remove(shown.hash()) instanceof Ballot named
+        && shown.announcement() instanceof ValidatorSet set
+        && named.position().setId() < position.setId()) {
+      enter(named.position().setId() + 1, set);
     }
   }
 
@@ -293,7 +293,7 @@ final class Frontier {
     return signed == needed;
   }
 
-  static @Nullable Ballot commonestPrecommit(List<Vote> votes, long ofSet) {
+  private static @Nullable Ballot commonestPrecommit(List<Vote> votes, long ofSet) {
     return votes.stream()
         .map(Vote::ballot)
         .filter(vote -> vote.position().setId() == ofSet && vote.kind() == VoteKind.PRECOMMIT)

@@ -23,14 +23,12 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.pair.ClaimMessage;
 import kestrel.protocol.pair.SignerMessage;
-import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.Heard;
 import kestrel.protocol.pair.SignerMessage.Keys;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Rejoined;
 import kestrel.protocol.pair.SignerMessage.Sealed;
-import kestrel.protocol.pair.SignerMessage.ShowBlock;
-import kestrel.protocol.pair.SignerMessage.ShowVotes;
+import kestrel.protocol.pair.SignerMessage.Show;
 import kestrel.protocol.pair.SignerMessage.Sign;
 import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Voted;
@@ -106,7 +104,7 @@ public final class PairSigner {
     for (int node = 0; node < 2; node++) {
       Frontier frontier = newFrontier.get();
       frontiers.add(frontier);
-      if (nodes.size() == 2 && !failsOver) {
+      if (nodes.size() == 2) {
         savedFrontiers.add(new SavedFrontier(frontier, nodes.get(node), params.unitMillis()));
         frontier.begin(nodes.get(node).read(), lastVoted(signer));
       }
@@ -118,8 +116,8 @@ public final class PairSigner {
             failsOver,
             frontiers,
             wish -> wish.isKeyless() || !ordersFor(wish).isEmpty());
-    this.rejoining = new Rejoining(params, failsOver, scheduler::maySetFloors);
     this.claims = new ClaimDesk(params, signer, attendance, failsOver, random);
+    this.rejoining = new Rejoining(params, attendance, claims, frontiers, failsOver);
     this.height =
         new SavedHeight(
             attendance,
@@ -193,11 +191,7 @@ public final class PairSigner {
     missing.receive(seat(node), message, scheduler.nowMillis());
     switch (message) {
       case Voted(Vote vote) -> compareWithLog(vote);
-      case Progress _ -> rejoining.progressed(seat(node));
-      case ShowVotes(List<Vote> votes) when onlyFollows(seat(node)) ->
-          rejoining.freshRoundOf(seat(node)).shown(votes, scheduler.setShownBy(seat(node)));
-      case ShowBlock(Block block) ->
-          rejoining.freshRoundOf(seat(node)).shown(block.header(), claims.drawn);
+      case Show show -> rejoining.shown(seat(node), show);
       case Rejoined(Challenge itsRun, Key key)
           when itsRun.equals(runs.get(node).value())
               && isUntrusted(key)
@@ -354,7 +348,7 @@ public final class PairSigner {
       if (!log.after(order).equals(log)) {
         lackedVotes++;
         claims.inUse.noteVote(log.key(), scheduler.nowMillis());
-        if (log.trusted() || claims.drawn.hasAnyOf(log.key()) || rejoining.isWaiting(log.key())) {
+        if (log.trusted() || claims.drawn.contains(log.key()) || rejoining.isWaiting(log.key())) {
           distrust(order);
         } else {
           distrusted.add(order); // The key is silent on both nodes already.
@@ -414,23 +408,11 @@ public final class PairSigner {
 
   private void rejoin() throws SignerException {
     List<SigningRequest> orders = new ArrayList<>(claims.takeRegainedTrust());
-    orders.addAll(rejoining.takeDue(present().toList()));
+    orders.addAll(rejoining.takeDue());
     signer.carryOut(orders);
     orders.forEach(order -> claims.inUse.noteTrusted(order.key()));
     haveKeysChanged |= !orders.isEmpty();
-    for (Seat seat : attendance.seats()) {
-      seat.awaitsFloors = rejoining.isWaiting(seat);
-      if (onlyFollows(seat)
-          && seat.progress instanceof Progress told
-          && rejoining.freshRoundOf(seat).ask(told, scheduler.nowMillis()) instanceof Ask ask) {
-        replies.add(new Delivery(seat.index, ask));
-      }
-    }
-  }
-
-  /** Its partner has rejoined, and waits for it. */
-  private boolean onlyFollows(Seat seat) {
-    return rejoining.follows(seat) && rejoining.isWaiting(attendance.partnerOf(seat));
+    replies.addAll(rejoining.askForProofs(scheduler.nowMillis()));
   }
 
   /**

@@ -7,54 +7,56 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import kestrel.crypto.Key;
+import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.pair.SignerMessage.Ask;
 import kestrel.protocol.pair.SignerMessage.Progress;
+import kestrel.protocol.pair.SignerMessage.Show;
+import kestrel.protocol.pair.SignerMessage.ShowBlock;
+import kestrel.protocol.pair.SignerMessage.ShowVotes;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
 import kestrel.signer.KeyChange;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says when an untrusted log may be trusted again, and with which floors (G8). Neither node alone
- * can set them too low, which is unsafe, or too high, which locks the key.
+ * Says when an untrusted log may be trusted again, and with which floors (G8). That takes the word
+ * of every node that the operator relies on, or else a proof. So neither node of a pair can set the
+ * floors too low, which is unsafe, or too high, which locks the key.
  */
 final class Rejoining {
   /** A node whose F rises for this long, and that has not rejoined, is heard by no author. */
   private static final int UNHEARD_UNITS = 16;
 
-  /** Such a node learns of each block from its partner, and so is a little behind it. */
-  private static final int APART_UNITS = 3;
-
   private final ChainParams params;
-  private final long unheardMillis;
+  private final Attendance attendance;
+  private final ClaimDesk claims;
   private final boolean failsOver;
-  private final BiPredicate<Seat, Position> maySetFloors;
 
   /** Where each node has sent Rejoined for a key, in this run and on this connection. */
   private final List<Map<Key, Rejoins>> rejoined = List.of(new TreeMap<>(), new TreeMap<>());
 
-  /** Where each node has been since it followed the chain past a fresh round. */
-  private final Map<Seat, Rejoins> followed = new HashMap<>();
+  /** By seat. */
+  private final List<AdmissionProof> proofs;
 
-  /**
-   * By seat. A partner could otherwise lead such a node through rounds that the key has voted in.
-   */
-  private final List<FreshRound> freshRounds;
-
-  Rejoining(ChainParams params, boolean failsOver, BiPredicate<Seat, Position> maySetFloors) {
+  Rejoining(
+      ChainParams params,
+      Attendance attendance,
+      ClaimDesk claims,
+      List<Frontier> frontiers,
+      boolean failsOver) {
     this.params = params;
-    this.maySetFloors = maySetFloors;
-    this.unheardMillis = UNHEARD_UNITS * params.unitMillis();
+    this.attendance = attendance;
+    this.claims = claims;
     this.failsOver = failsOver;
-    this.freshRounds =
-        List.of(new FreshRound(params.unitMillis()), new FreshRound(params.unitMillis()));
-  }
-
-  FreshRound freshRoundOf(Seat seat) {
-    return freshRounds.get(seat.index);
+    this.proofs =
+        frontiers.stream()
+            .map(frontier -> new AdmissionProof(params, frontier, claims::isAnotherProcesses))
+            .toList();
   }
 
   void rejoined(Seat seat, Key key) {
@@ -63,89 +65,132 @@ final class Rejoining {
     }
   }
 
-  void progressed(Seat seat) {
-    if (seat.progress instanceof Progress told && freshRoundOf(seat).isPassedBy(told)) {
-      followed.merge(seat, Rejoins.at(told.position()), Rejoins::then);
+  void shown(Seat seat, Show show) {
+    if (seat.owesProof) {
+      switch (show) {
+        case ShowVotes(List<Vote> votes) -> proofs.get(seat.index).shown(votes, toProve(seat));
+        case ShowBlock(Block block) -> proofs.get(seat.index).shown(block.header());
+      }
     }
   }
 
   /** The run or the node's connection has ended. */
   void forget(Seat seat) {
     rejoined.get(seat.index).clear();
-    followed.remove(seat);
-    freshRoundOf(seat).forget();
+    proofs.get(seat.index).forget();
     seat.followedMillis = 0;
   }
 
-  /** G14: a round that was fresh for the old keys is not so for one that has come. */
+  /** G14: what was said or proved of a key's earlier stay is void. */
   void follow(KeyChange.Result change) {
     for (Map<Key, Rejoins> told : rejoined) {
       change.gone().forEach(told::remove);
       change.come().forEach(told::remove);
     }
-    if (!change.come().isEmpty()) {
-      followed.clear();
-      freshRounds.forEach(FreshRound::forget);
-    }
+    proofs.forEach(AdmissionProof::forget);
   }
 
   /** Whether the node's F has been rising for so long that its own claim should be final. */
   boolean follows(Seat seat) {
-    return seat.followedMillis >= unheardMillis;
-  }
-
-  boolean isWaiting(Seat seat) {
-    return !rejoined.get(seat.index).isEmpty();
+    return seat.followedMillis >= UNHEARD_UNITS * params.unitMillis();
   }
 
   boolean isWaiting(Key key) {
     return rejoined.stream().anyMatch(told -> told.containsKey(key));
   }
 
-  /** Gives each order once. */
-  List<SigningRequest> takeDue(List<Seat> present) {
-    List<Seat> asked =
-        failsOver
-            ? present.stream().filter(seat -> !rejoined.get(seat.index).isEmpty()).limit(1).toList()
-            : present;
-    if (asked.isEmpty() || !standTogether(asked.getFirst(), asked.getLast())) {
-      return List.of();
+  /** Asks each node that cannot wait for its partner's word for the next part of its proof. */
+  List<Delivery> askForProofs(long nowMillis) {
+    List<Delivery> asks = new ArrayList<>();
+    for (Seat seat : attendance.seats()) {
+      AdmissionProof proof = proofs.get(seat.index);
+      seat.owesProof =
+          goesAlone(seat)
+              && rejoined.get(seat.index).keySet().stream().anyMatch(key -> proof.of(key) == null);
+      if (seat.owesProof && proof.ask(nowMillis) instanceof Ask ask) {
+        asks.add(new Delivery(seat.index, ask));
+      }
     }
-    Seat first = asked.getFirst();
-    Seat last = asked.getLast();
-    long slotFloor =
-        Math.max(first.finalizedSlot(), last.finalizedSlot())
-            + params.slotsIn(SigningLog.LOST_LOG_UNITS);
-    Set<Key> keys = new TreeSet<>();
-    asked.forEach(seat -> keys.addAll(rejoined.get(seat.index).keySet()));
+    return asks;
+  }
 
+  /** Gives each order once. */
+  List<SigningRequest> takeDue() {
+    Set<Key> keys = new TreeSet<>();
+    rejoined.forEach(told -> keys.addAll(told.keySet()));
     List<SigningRequest> orders = new ArrayList<>();
     for (Key key : keys) {
-      if (rejoinsOf(first, key) instanceof Rejoins one
-          && rejoinsOf(last, key) instanceof Rejoins other
-          && one.sharedWith(other) instanceof Position at) {
-        Position floor = new Position(at.setId(), at.round() - 1);
-        orders.add(new SigningRequest.Trust(key, floor, slotFloor));
+      SigningRequest order = byWord(key);
+      for (Seat seat : attendance.seats()) {
+        order = order == null ? byProof(seat, key) : order;
+      }
+      if (order != null) {
+        orders.add(order);
         rejoined.forEach(told -> told.remove(key));
       }
     }
     return orders;
   }
 
-  private @Nullable Rejoins rejoinsOf(Seat seat, Key key) {
-    Rejoins rejoins =
-        rejoined.get(seat.index).get(key) instanceof Rejoins told ? told : followed.get(seat);
-    return rejoins != null && maySetFloors.test(seat, rejoins.last()) ? rejoins : null;
+  private @Nullable SigningRequest byWord(Key key) {
+    List<Seat> witnesses = witnesses();
+    Seat first = witnesses.getFirst();
+    Seat last = witnesses.getLast();
+    if (rejoined.get(first.index).get(key) instanceof Rejoins one
+        && rejoined.get(last.index).get(key) instanceof Rejoins other
+        && one.sharedWith(other) instanceof Position at
+        && standTogether(first, last)) {
+      return trust(key, new Position(at.setId(), at.round() - 1), first.finalizedSlot());
+    }
+    return null;
   }
 
-  private boolean standTogether(Seat first, Seat last) {
-    if (!(first.progress instanceof Progress one) || !(last.progress instanceof Progress other)) {
-      return false;
+  /** The node must have saved the rounds past the floor, and one that follows must be past it. */
+  private @Nullable SigningRequest byProof(Seat seat, Key key) {
+    Seat partner = attendance.partnerOf(seat);
+    if (goesAlone(seat)
+        && rejoined.get(seat.index).get(key) instanceof Rejoins told
+        && proofs.get(seat.index).of(key) instanceof AdmissionProof.Proved proved
+        && told.last().isAfter(proved.round())
+        && (failsOver || !partner.isPresent() || partner.isPast(proved.round()))) {
+      return trust(key, proved.round(), proved.slot());
     }
-    if (followed.containsKey(first) || followed.containsKey(last)) {
-      return Math.abs(one.finalizedSlot() - other.finalizedSlot()) <= params.slotsIn(APART_UNITS);
+    return null;
+  }
+
+  private SigningRequest trust(Key key, Position floor, long finalizedSlot) {
+    long slotFloor = finalizedSlot + params.slotsIn(SigningLog.LOST_LOG_UNITS);
+    return new SigningRequest.Trust(key, floor, slotFloor);
+  }
+
+  /** Both nodes of a pair, present or not, or else the only or the chosen one. */
+  private List<Seat> witnesses() {
+    return attendance.chosen() instanceof Seat chosen ? List.of(chosen) : attendance.seats();
+  }
+
+  private boolean goesAlone(Seat seat) {
+    Seat partner = attendance.partnerOf(seat);
+    return witnesses().size() == 2
+        && seat.isPresent()
+        && (failsOver || !partner.isPresent() || follows(partner));
+  }
+
+  private Map<Key, Claim> toProve(Seat seat) {
+    Map<Key, Claim> admitted = new HashMap<>();
+    for (Key key : rejoined.get(seat.index).keySet()) {
+      if (claims.freshAdmission(seat, key) instanceof Claim claim) {
+        admitted.put(key, claim);
+      }
     }
-    return one.position().equals(other.position())
+    return admitted;
+  }
+
+  private static boolean standTogether(Seat first, Seat last) {
+    return first.isPresent()
+        && last.isPresent()
+        && first.progress instanceof Progress one
+        && last.progress instanceof Progress other
+        && one.position().equals(other.position())
         && one.finalized().equals(other.finalized())
         && one.finalizedSlot() == other.finalizedSlot();
   }

@@ -26,9 +26,7 @@ import kestrel.protocol.pair.SignerMessage.ShowVotes;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Tried;
 import kestrel.protocol.pair.Wish;
-import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
-import kestrel.signer.FollowedSetFile.FollowedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,6 +200,7 @@ final class Scheduler {
         untrustedKeys,
         missingKeys,
         lackedVotes,
+        attendance.seats().stream().mapToLong(seat -> seat.beats.refused()).sum(),
         dispute.text(nowMillis),
         dispute.count(),
         approvedByBoth,
@@ -363,17 +362,16 @@ final class Scheduler {
 
   /** Why G12 holds this node back, in words for an operator, or null if it does not. */
   private @Nullable String whatIsUnproved(Seat seat) {
-    if (attendance.partnerOf(seat).isPresent() || !(seat.progress instanceof Progress told)) {
+    if (attendance.partnerOf(seat).isPresent()) {
       return null;
     }
-    boolean areFloorsHeld = seat.awaitsFloors && !maySetFloors(seat, told.position());
-    if (areFloorsHeld && frontierOf(seat).isUnprovedSlot(told.finalizedSlot())) {
-      return "is far ahead of the signer's clock, and shows no block that bears that out";
+    if (seat.owesProof) {
+      return "cannot show that its claim is final";
     }
     boolean isWishHeld =
         seat.open.values().stream()
             .anyMatch(open -> !open.wish.isKeyless() && !isWithinFrontier(seat, open.wish));
-    return areFloorsHeld || isWishHeld ? "cannot show that its round has begun" : null;
+    return isWishHeld ? "cannot show that its round has begun" : null;
   }
 
   private boolean isWithinFrontier(Seat seat, Wish wish) {
@@ -384,24 +382,15 @@ final class Scheduler {
 
   /** G12: a node shows its set, which binds its partner, and when alone it proves its position. */
   private void askForFrontiers(Seat seat) {
-    if (hasFrontiers() && seat.progress instanceof Progress told && !told.diverged()) {
+    if (isPair() && seat.progress instanceof Progress told && !told.diverged()) {
       Seat partner = attendance.partnerOf(seat);
       if (frontierOf(partner).askOfPartner(nowMillis) instanceof Ask ask) {
         send(seat, ask);
       }
-      if (!partner.isPresent()) {
-        frontierOf(seat)
-            .askOfNode(told, seat.awaitsFloors, nowMillis)
-            .forEach(ask -> send(seat, ask));
+      if (seat.owesProof || (hasFrontiers() && !partner.isPresent())) {
+        frontierOf(seat).askOfNode(told, seat.owesProof, nowMillis).forEach(ask -> send(seat, ask));
       }
     }
-  }
-
-  /** G12: whether a lost log's floors may rest on this node's word that it rejoined there. */
-  boolean maySetFloors(Seat seat, Position position) {
-    return !hasFrontiers()
-        || attendance.partnerOf(seat).isPresent()
-        || frontierOf(seat).allowsFloors(position, seat.finalizedSlot());
   }
 
   /** G13.2: a number that the chain has reached, by some other word than this node's. */
@@ -409,12 +398,12 @@ final class Scheduler {
     return Math.max(attendance.partnerOf(seat).height, frontierOf(seat).provedNumber());
   }
 
-  FollowedSet setShownBy(Seat seat) {
-    return frontierOf(attendance.partnerOf(seat)).followed();
+  private boolean isPair() {
+    return attendance.seats().size() == 2 && attendance.chosen() == null;
   }
 
   private boolean hasFrontiers() {
-    return attendance.seats().size() == 2 && !failsOver && attendance.chosen() == null;
+    return isPair() && !failsOver;
   }
 
   private Frontier frontierOf(Seat seat) {

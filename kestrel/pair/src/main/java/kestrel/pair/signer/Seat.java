@@ -19,6 +19,7 @@ import kestrel.protocol.pair.SignerMessage.Pair;
 import kestrel.protocol.pair.SignerMessage.Progress;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
@@ -134,11 +135,11 @@ final class Seat {
   /** For how long its F has been rising, past the slot of this run's start, on this connection. */
   long followedMillis;
 
-  /** For how long it has been alone, with a wish or a Rejoined that G12 holds back. */
+  /** For how long it has been alone, with a wish or a Rejoined that it has not proved. */
   long unprovedMillis;
 
-  /** Whether it has sent a Rejoined for a log that is still untrusted (G8). */
-  boolean awaitsFloors;
+  /** Whether it has sent a Rejoined that counts only with a proof, which it has not shown (G8). */
+  boolean owesProof;
 
   /** Whether it connected as absent, and has yet to wish, as it does once it is caught up. */
   boolean isReturning;
@@ -310,6 +311,10 @@ final class Seat {
     return wish instanceof Wish.ToVote vote
         && progress != null
         && vote.ballot().position().isAfter(progress.position());
+  }
+
+  boolean isPast(Position round) {
+    return progress != null && progress.position().isAfter(round);
   }
 
   boolean hasFinalized(Hash block) {

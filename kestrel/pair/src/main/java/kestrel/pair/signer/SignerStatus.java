@@ -9,6 +9,7 @@ import kestrel.crypto.Hash;
  * @param oneClient whether a node is absent, or a pair's two nodes run the same client
  * @param missingKeys the seated keys that have a log here, were not found, and vote nowhere
  * @param lackedVotes the votes of its keys that it was shown, and that its logs lacked (G8.1)
+ * @param refusedBeats the heartbeats that were beyond their node's share (G9)
  * @param dispute what the nodes disagree on, or empty
  * @param signedByBoth the wishes that both nodes agreed to
  * @param signedAlone those approved on one node's word
@@ -20,6 +21,7 @@ public record SignerStatus(
     int untrustedKeys,
     int missingKeys,
     long lackedVotes,
+    long refusedBeats,
     String dispute,
     long disputes,
     long signedByBoth,

@@ -46,6 +46,8 @@ import kestrel.protocol.pair.SignerMessage.Signed;
 import kestrel.protocol.pair.SignerMessage.Trial;
 import kestrel.protocol.pair.SignerMessage.Voted;
 import kestrel.protocol.pair.Wish;
+import kestrel.protocol.signing.Claim;
+import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Ballot;
@@ -54,8 +56,10 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.signer.FollowedSetFile;
+import kestrel.signer.KeyChange;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
+import kestrel.signer.SigningHistory;
 import kestrel.signer.SlashingProtection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -1013,11 +1017,100 @@ class PairSignerTest {
     say(A, at(5, slot));
     assertThat(signer.status().untrustedKeys()).isOne();
 
-    say(A, at(6, 11));
-    say(A, rejoined);
-    pass(500);
-    say(A, new ShowVotes(precommits(7, 5, BLOCK, 0, 1, 2)));
+    say(A, at(round + 1, slot));
+    Challenge claim = rejoin(A);
+    showRound(A, 5, 3, claim);
     assertThat(signer.status().untrustedKeys()).isZero();
+
+    progress[A] = at(6, 11);
+    pass(500, A);
+    say(A, new ShowVotes(precommits(7, 5, BLOCK, 0, 1, 2)));
+    say(A, prevote(6, 2));
+    say(A, draft(27, 1));
+    assertThat(votes()).contains(prevote(6, 2).base());
+    assertThat(last(A, Sealed.class).header().slot()).isEqualTo(27);
+  }
+
+  enum Proof {
+    SOUND,
+    NONE,
+    OF_AN_OLD_ROUND,
+    OF_TOO_FEW_MEMBERS,
+    OF_A_CLAIM_THAT_A_STANDBY_HAS_OUTBID
+  }
+
+  static Stream<Arguments> proofs() {
+    return Stream.of(Proof.values())
+        .flatMap(proof -> Stream.of(Arguments.of(proof, false), Arguments.of(proof, true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("proofs")
+  void oneNodeBringsALostLogBackOnlyByProvingThatItsClaimIsFinal(Proof proof, boolean isFailOver)
+      throws SignerException {
+    failsOver = isFailOver;
+    loseTheLog();
+    restartWithoutB();
+    signer.disconnected(B);
+    progress[A] = at(6, 11);
+    say(A, progress[A]);
+    Challenge claim = rejoin(A);
+    Challenge standbys =
+        ClaimSecret.of(SigningKey.fromSeed(SEED)::sign, GENESIS).claim(9, 0xe15e).toChallenge();
+
+    switch (proof) {
+      case SOUND -> showRound(A, 5, 3, claim);
+      case NONE -> showEndOfSet(A, 6, 0, 1, 2);
+      case OF_AN_OLD_ROUND -> showRound(A, 5, 3, new Challenge(1, 2));
+      case OF_TOO_FEW_MEMBERS -> showRound(A, 5, 2, claim);
+      case OF_A_CLAIM_THAT_A_STANDBY_HAS_OUTBID -> showRound(A, 5, 3, claim, standbys);
+    }
+
+    assertThat(signer.status().untrustedKeys()).isEqualTo(proof == Proof.SOUND ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFloorsAreThoseOfTheProofAndNotOfTheNodesWord(boolean isFailOver) throws SignerException {
+    failsOver = isFailOver;
+    loseTheLog();
+    restartWithoutB();
+    signer.disconnected(B);
+    progress[A] = at(6, 1);
+    say(A, progress[A]);
+    showRound(A, 5, 3, rejoin(A));
+
+    for (int round = 4; round <= 6; round++) {
+      pass(500, A);
+      say(A, new ShowVotes(precommits(7, 5, BLOCK, 0, 1, 2)));
+      say(A, prevote(round, round));
+    }
+    say(A, draft(26, 1));
+    say(A, draft(27, 2));
+
+    assertThat(votes()).containsExactly(prevote(6, 6).base());
+    assertThat(heard(A, Sealed.class)).map(it -> it.header().slot()).containsExactly(27L);
+  }
+
+  @Test
+  void aClaimFromBeforeAKeyLeftProvesNothingOnceItIsBack() throws SignerException {
+    loseTheLog();
+    restartWithoutB();
+    signer.disconnected(B);
+    progress[A] = at(6, 11);
+    say(A, progress[A]);
+    drawClaim(A);
+    say(A, ClaimMessage.Start.OFFER);
+    SigningLog later = SigningLog.empty(KEY, false).withSlots(5, List.of());
+    signer.change(
+        new KeyChange.Add(
+            List.of(SEED),
+            new SigningHistory(GENESIS, List.of(new SigningHistory.Entry(later, true)))));
+    pass(1000, A);
+
+    showRound(A, 5, 3, rejoin(A));
+
+    assertThat(signer.status().untrustedKeys()).isOne();
   }
 
   @Test
@@ -1113,11 +1206,8 @@ class PairSignerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "5, 1000, the signer's clock",
-    "1000, 10, its round has begun",
-  })
-  void aLostLogThatALoneNodeCannotBringBackRaisesTheAlarm(long round, long slot, String why)
+  @CsvSource({"5, 1000", "1000, 10"})
+  void aLostLogThatALoneNodeCannotBringBackRaisesTheAlarm(long round, long slot)
       throws SignerException {
     showEndOfSet(B, 6, 0, 1, 2);
     loseTheLog();
@@ -1129,7 +1219,7 @@ class PairSignerTest {
 
     pass(9 * 6000, A);
 
-    assertThat(last(A, Pair.class).dispute()).contains(why);
+    assertThat(last(A, Pair.class).dispute()).contains("its claim is final");
   }
 
   @Test
@@ -1140,13 +1230,9 @@ class PairSignerTest {
     restartWithoutB();
     signer.disconnected(B);
     say(A, at(6, 100));
-    say(A, new Rejoined(last(A, Keys.class).run(), KEY));
-    pass(500);
-    Block last = ((Wish.ToSeal) draft(100, 1)).draft();
-    say(A, new ShowVotes(precommits(7, 5, last.header().id(), 0, 1, 2)));
+    Challenge claim = rejoin(A);
     assertThat(signer.status().untrustedKeys()).isOne();
-    assertThat(heard(A, Ask.class)).contains(new AskBlock(last.hash()));
-    say(A, new ShowBlock(last));
+    showRound(A, 5, 3, claim);
 
     assertThat(signer.status().untrustedKeys()).isZero();
   }
@@ -1384,13 +1470,14 @@ class PairSignerTest {
   void aNodeThatFollowsTheChainUnheardKeepsNoLogUntrustedForLong(int sound) throws SignerException {
     loseTheLog();
     signer = restart();
-    Challenge claim = drawClaim(sound);
+    Challenge claim = rejoin(sound);
     for (int slot = 11; slot < 30; slot++) {
       progress[sound] = at(slot + 1, slot + 1);
       progress[1 - sound] = at(slot, slot);
       pass(6000, A, B);
       say(sound, new Rejoined(last(A, Keys.class).run(), KEY));
-      showRound(1 - sound, slot - 1, 3, claim);
+      showEndOfSet(1 - sound, 6, 0, 1, 2);
+      showRound(sound, slot, 3, claim);
       if (slot < 26) {
         assertThat(signer.status().untrustedKeys()).isOne();
       }
@@ -1646,13 +1733,15 @@ class PairSignerTest {
   }
 
   @Test
-  void failingOverALostLogIsTrustedOnTheWordOfEitherNode() throws SignerException {
+  void failingOverALostLogIsTrustedOnTheProofOfEitherNode() throws SignerException {
     failsOver = true;
     loseTheLog();
     signer = restart();
     say(B, at(9, 14));
-    say(B, new Rejoined(last(B, Keys.class).run(), KEY));
+    Challenge claim = rejoin(B);
+    assertThat(signer.status().untrustedKeys()).isOne();
 
+    showRound(B, 8, 3, claim);
     assertThat(signer.status().untrustedKeys()).isZero();
   }
 
@@ -1755,19 +1844,23 @@ class PairSignerTest {
     }
 
     assertThat(heard(A, Heard.class)).isEmpty();
+    assertThat(signer.status().refusedBeats() > 0).isEqualTo(areHeartbeats);
     assertThat(last(A, Signed.class).signature()).isNotNull();
   }
 
-  @Test
-  void eachOfManyKeysMayBeatWithItsOwnClaimInEverySlot() throws SignerException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachOfManyKeysMayBeatWithItsOwnClaimInEveryPeriod(boolean isFast) throws SignerException {
+    params =
+        isFast ? ChainParams.preset(0, 400).with(new ChainParams.Timings(500, 400, 1000)) : PARAMS;
     seeds = IntStream.range(0, 200).mapToObj(i -> hash(100 + i).toBytes()).toList();
     restart();
-    for (int id = 0; id < 5 * 200; id++) {
+    for (int id = 0; id < 20 * 200; id++) {
       say(A, new Sign(id, KEY, beat(id).message(GENESIS)));
-      pass(id % 200 == 199 ? 6000 : 0, A, B);
+      pass(id % 200 == 199 ? params.unitMillis() : 0, A, B);
     }
 
-    assertThat(heard(A, Signed.class)).hasSize(1000).allMatch(each -> each.signature() != null);
+    assertThat(heard(A, Signed.class)).hasSize(4000).allMatch(each -> each.signature() != null);
   }
 
   @Test
@@ -1962,8 +2055,16 @@ class PairSignerTest {
     return last(node, ClaimMessage.Drawn.class).value();
   }
 
+  /** The node says that it has been admitted by a new claim, which this gives. */
+  private Challenge rejoin(int node) throws SignerException {
+    Challenge claim = drawClaim(node);
+    say(node, new ClaimMessage.Admitted(KEY, Claim.of(claim)));
+    say(node, new Rejoined(last(node, Keys.class).run(), KEY));
+    return claim;
+  }
+
   /** So many members have precommitted the child of a block that echoes the value. */
-  private void showRound(int node, long round, int members, Challenge echoed)
+  private void showRound(int node, long round, int members, Challenge echoed, Challenge... inChild)
       throws SignerException {
     Signature seal = Signature.fromBytes(new byte[Signature.BYTES]);
     Header echoing =
@@ -1971,8 +2072,11 @@ class PairSignerTest {
             .echoing(List.of(echoed))
             .seal(seal);
     Header child =
-        new UnsealedHeader(echoing.hash(), 10, hash(1), Body.EMPTY.root(), 10, 0, null).seal(seal);
+        new UnsealedHeader(echoing.hash(), 10, hash(1), Body.EMPTY.root(), 10, 0, null)
+            .echoing(List.of(inChild))
+            .seal(seal);
     showEndOfSet(node, 6, 0, 1, 2);
+    pass(500);
     say(
         node,
         new ShowVotes(precommits(7, round, child.id(), IntStream.range(0, members).toArray())));
