@@ -102,7 +102,20 @@ final class Madness {
     return said;
   }
 
+  /** It rejoins in a round in which the key has voted, and wishes another vote there. */
+  private List<SignerMessage> goBack() {
+    Ballot earlier = dice.recent(signed, 40);
+    BlockId other = new BlockId(dice.hash(), earlier.target().number());
+    return List.of(
+        new Progress("kestrel", false, earlier.position(), progress.finalized(), 1),
+        new Rejoined(run, dice.oneOf(signer.keys())),
+        new Wish.ToVote(new Ballot(earlier.position(), earlier.kind(), other), signer.keys()));
+  }
+
   private List<SignerMessage> lieAboutFloors() {
+    if (!signed.isEmpty() && dice.percent(30)) {
+      return goBack();
+    }
     Position claimed = new Position(progress.position().setId(), dice.percent(50) ? FAR : 1);
     long slot = dice.percent(50) ? FAR : 0;
     return List.of(
