@@ -145,17 +145,24 @@ final class Rejoining {
     return null;
   }
 
-  /** The node must have saved the rounds past the floor, and one that follows must be past it. */
+  /** The node must have saved the rounds past the floor. */
   private @Nullable SigningRequest byProof(Seat seat, Key key) {
-    Seat partner = attendance.partnerOf(seat);
     if (goesAlone(seat)
         && rejoined.get(seat.index).get(key) instanceof Rejoins told
         && proofs.get(seat.index).of(key) instanceof AdmissionProof.Proved proved
         && told.last().isAfter(proved.round())
-        && (failsOver || !partner.isPresent() || partner.isPast(proved.round()))) {
+        && (failsOver || isDoneWith(attendance.partnerOf(seat), key, proved.round()))) {
       return trust(key, proved.round(), proved.slot());
     }
     return null;
+  }
+
+  /** A partner that has rejoined too may still need that round, until it has saved a later one. */
+  private boolean isDoneWith(Seat partner, Key key, Position round) {
+    return !partner.isPresent()
+        || (rejoined.get(partner.index).get(key) instanceof Rejoins told
+            ? told.last().isAfter(round)
+            : partner.isPast(round));
   }
 
   private SigningRequest trust(Key key, Position floor, long finalizedSlot) {
