@@ -1093,6 +1093,18 @@ class PairSignerTest {
   }
 
   @Test
+  @KnownBug(value = "lone-liar-ignores-standby", failsWith = "votes beside the standby")
+  void aLoneNodeHasNothingSignedAboveAStandbysFinalClaim() throws SignerException {
+    Challenge standbys =
+        ClaimSecret.of(SigningKey.fromSeed(SEED)::sign, GENESIS).claim(8, 0xe15e).toChallenge();
+    goOnAloneTo(new Position(7, 6));
+
+    showRound(A, 5, 3, standbys);
+
+    assertThat(votes()).as("votes beside the standby").isEmpty();
+  }
+
+  @Test
   void aClaimFromBeforeAKeyLeftProvesNothingOnceItIsBack() throws SignerException {
     loseTheLog();
     restartWithoutB();

@@ -1,0 +1,11 @@
+# `lone-liar-ignores-standby`: a pair's faulty node, alone, can sign beside a standby (open)
+
+**Found by** reading, while mending [`lone-liar-sets-floors`](../fixed/lone-liar-sets-floors.md). It has not been shown on real processes.
+
+**How it would show.** The signer's log is trusted, its sound node is absent, and the key is started on a standby while the signer still runs. The faulty node never sends Overtaken, and goes on wishing. Both processes vote.
+
+**Cause.** The signer has no chain. For a lone node it checks that a round has begun (G12), and not what that round's estimate counts.
+
+**A cure to try.** G12's proof already has t precommits of the last round. The signer could read their targets' chains, as it does for a proof of admission, before it signs alone. That costs a round trip for each block, and needs a rule for targets that faulty members made up.
+
+**Test.** `PairSignerTest.aLoneNodeHasNothingSignedAboveAStandbysFinalClaim` is expected to fail.
