@@ -233,7 +233,7 @@ final class Acceptance {
     KeptTransaction kept = keep(saved, tip, place);
     kept.earnsCredit = toPool != null;
     if (!request.isCopy()) {
-      records.setClient(kept, request.address, saved.priority());
+      records.setClient(kept, request.address);
     }
     return join(kept, request, result);
   }

@@ -52,8 +52,9 @@ public final class AcceptedTransactions {
     this.listener = listener;
     this.records = new Records(pool, waitLimit, listener);
     this.acceptance = new Acceptance(pool, records, limits);
-    this.busyCheck = new BusyCheck(pool, records, waitLimit);
-    pool.setFollower(new RecordUpkeep(records, waitLimit));
+    UsualTip usualTip = new UsualTip();
+    this.busyCheck = new BusyCheck(pool, records, waitLimit, usualTip);
+    pool.setFollower(new RecordUpkeep(records, waitLimit, usualTip));
   }
 
   public TransactionPool pool() {
@@ -186,7 +187,7 @@ public final class AcceptedTransactions {
 
   /** How many are ready, or in a block of the head's chain that is not final (R5.1). */
   public long backlog() {
-    return pool.locked(waitLimit::backlog);
+    return pool.locked(waitLimit.backlog::transactions);
   }
 
   /**

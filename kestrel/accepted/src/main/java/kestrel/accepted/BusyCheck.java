@@ -1,34 +1,39 @@
 package kestrel.accepted;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.execution.TransactionName;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.txpool.KnownTransaction;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses what would wait too long, before it is validated (R5.1). Any thread may call. */
+/**
+ * Refuses what the {@link WaitLimit} has no room for, before it is validated, unless R5.1 lets it
+ * pass in any case. Any thread may call.
+ */
 final class BusyCheck {
+  /** No more pass before they have been weighed. */
+  private static final int MOST_AT_ONCE = 64;
+
   private final TransactionPool pool;
   private final Records records;
   private final WaitLimit waitLimit;
-  private final RefusedLately refused = new RefusedLately();
+  private final UsualTip usualTip;
 
-  /**
-   * By address, those that have passed and are still being validated. The pool's lock guards it.
-   */
-  private final Map<String, Integer> passing = new HashMap<>();
-
-  BusyCheck(TransactionPool pool, Records records, WaitLimit waitLimit) {
+  BusyCheck(TransactionPool pool, Records records, WaitLimit waitLimit, UsualTip usualTip) {
     this.pool = pool;
     this.records = records;
     this.waitLimit = waitLimit;
+    this.usualTip = usualTip;
   }
 
   /** The result for each, which {@code take} gives for those that pass. */
@@ -38,87 +43,114 @@ final class BusyCheck {
       long behindMillis,
       Function<List<ClientTransaction>, List<SubmitResult>> take) {
     List<SubmitResult> results = new ArrayList<>(all.size());
-    while (results.size() < all.size()) {
-      List<ClientTransaction> rest = all.subList(results.size(), all.size());
-      int passed = pool.locked(() -> countPassing(address, roomAmong(rest, address, behindMillis)));
-      results.addAll(
-          passed == 0
-              ? screenByName(rest, address, behindMillis, take)
-              : takePassed(rest.subList(0, passed), address, take));
+    for (var some : all.stream().gather(Gatherers.windowFixed(MOST_AT_ONCE)).toList()) {
+      results.addAll(new Group(some, address, take).screen(behindMillis));
     }
     return results;
   }
 
-  private List<SubmitResult> takePassed(
-      List<ClientTransaction> passed,
-      String address,
-      Function<List<ClientTransaction>, List<SubmitResult>> take) {
-    if (passed.isEmpty()) {
-      return List.of();
+  private final class Group {
+    private final List<ClientTransaction> members;
+    private final String address;
+    private final Function<List<ClientTransaction>, List<SubmitResult>> take;
+    private final SubmitResult[] results;
+
+    /** Those that have passed and have yet to be taken, by their index. */
+    private final SequencedMap<Integer, WaitLimit.Arrival> passed = new LinkedHashMap<>();
+
+    Group(
+        List<ClientTransaction> members,
+        String address,
+        Function<List<ClientTransaction>, List<SubmitResult>> take) {
+      this.members = members;
+      this.address = address;
+      this.take = take;
+      this.results = new SubmitResult[members.size()];
     }
-    try {
-      return take.apply(passed);
-    } finally {
-      pool.locked(() -> countPassing(address, -passed.size()));
-    }
-  }
 
-  private int roomAmong(List<ClientTransaction> submissions, String address, long behindMillis) {
-    long room = waitLimit.room(address, behindMillis) - passing.getOrDefault(address, 0);
-    return Math.clamp(room, 0, submissions.size());
-  }
-
-  private int countPassing(String address, int more) {
-    int count = passing.getOrDefault(address, 0) + more;
-    passing.compute(address, (_, _) -> count == 0 ? null : count);
-    return more;
-  }
-
-  private List<SubmitResult> screenByName(
-      List<ClientTransaction> all,
-      String address,
-      long behindMillis,
-      Function<List<ClientTransaction>, List<SubmitResult>> take) {
-    List<Transaction> transactions = all.stream().map(ClientTransaction::transaction).toList();
-    List<ClientTransaction> passed = new ArrayList<>();
-    List<@Nullable SubmitResult> refusals = new ArrayList<>();
-    pool.atHead(
-        at -> pool.validator().names(at, transactions),
-        names -> {
-          long room =
-              waitLimit.roomForReturning(address, behindMillis) - passing.getOrDefault(address, 0);
-          for (int i = 0; i < all.size(); i++) {
-            Transaction transaction = transactions.get(i);
-            boolean hasReturned = refused.has(transaction.hash());
-            if (hasReturned && passed.size() < room) {
-              waitLimit.foundRoomAgain(address);
-            } else if (isNew(transaction)
-                && names.get(i) instanceof TransactionName name
-                && !goesAhead(name)) {
-              refused.add(transaction.hash());
-              refusals.add(waitLimit.refuse(address, hasReturned));
-              continue;
-            }
-            refusals.add(null);
-            passed.add(all.get(i));
+    /**
+     * Those with room are taken first, since the rest may repeat them, or be what they wait for.
+     */
+    List<SubmitResult> screen(long behindMillis) {
+      List<Integer> rest = new ArrayList<>();
+      pool.runLocked(() -> {
+        for (int i = 0; i < results.length; i++) {
+          if (waitLimit.hasRoom(transaction(i), address, pool.head().number(), behindMillis)) {
+            pass(i);
+          } else {
+            rest.add(i);
           }
-          return countPassing(address, passed.size());
-        });
-    var taken = takePassed(passed, address, take).iterator();
-    return refusals.stream().map(refusal -> refusal == null ? taken.next() : refusal).toList();
+        }
+      });
+      takePassed();
+      if (!rest.isEmpty()) {
+        screenByName(rest);
+        takePassed();
+      }
+      return Arrays.asList(results);
+    }
+
+    private void screenByName(List<Integer> rest) {
+      pool.atHead(
+          at -> namesIfUnused(at, rest.stream().map(this::transaction).toList()),
+          names -> {
+            for (int i = 0; i < rest.size(); i++) {
+              int index = rest.get(i);
+              if (mayBeRefused(transaction(index), names.get(i))) {
+                results[index] = waitLimit.refusal();
+              } else {
+                pass(index);
+              }
+            }
+            return rest;
+          });
+    }
+
+    private void pass(int index) {
+      passed.put(index, waitLimit.passed(transaction(index), address, pool.head().number()));
+    }
+
+    private void takePassed() {
+      if (passed.isEmpty()) {
+        return;
+      }
+      try {
+        var taken = take.apply(passed.keySet().stream().map(members::get).toList()).iterator();
+        passed.keySet().forEach(index -> results[index] = taken.next());
+      } finally {
+        pool.runLocked(() -> passed.values().forEach(waitLimit::judged));
+        passed.clear();
+      }
+    }
+
+    private Transaction transaction(int index) {
+      return members.get(index).transaction();
+    }
   }
 
-  private boolean isNew(Transaction transaction) {
+  /** Null if it has no name, or its nonce is used: it may have run, however long ago. */
+  private List<@Nullable TransactionName> namesIfUnused(Header at, List<Transaction> all) {
+    return pool.validator().names(at, all).stream()
+        .<@Nullable TransactionName>map(name ->
+            name == null || Long.compareUnsigned(name.nonce(), pool.nonceAt(at, name.sender())) < 0
+                ? null
+                : name)
+        .toList();
+  }
+
+  private boolean mayBeRefused(Transaction transaction, @Nullable TransactionName nameIfUnused) {
     KnownTransaction known = pool.known().get(transaction.hash());
-    return transaction.encodedLength() <= Transaction.MAX_BYTES
+    return nameIfUnused != null
+        && transaction.encodedLength() <= Transaction.MAX_BYTES
         && !known.isPooledOrInBlock()
-        && known.kept() == null;
+        && known.kept() == null
+        && !goesAhead(nameIfUnused);
   }
 
   /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
   private boolean goesAhead(TransactionName name) {
-    return waitLimit.outbids(name.tip())
+    return usualTip.isOutbidBy(name.tip())
         || pool.queues().hasFrom(name.sender(), name.nonce())
-        || records.of(new SenderNonce(name.sender(), name.nonce())) != null;
+        || records.awaits(new SenderNonce(name.sender(), name.nonce()));
   }
 }

@@ -2,38 +2,43 @@ package kestrel.accepted;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import kestrel.protocol.block.ChainParams;
 
-/** How many transactions the finalized blocks of the last few slots have held. Not thread-safe. */
+/** How fast the finalized blocks of the last 4U have carried places. Not thread-safe. */
 final class Pace {
-  private record Count(long slot, long transactions) {}
+  private static final int UNITS = 4;
 
-  private final long slots;
+  private record Count(long slot, long places) {}
+
+  private final ChainParams params;
   private final Deque<Count> counts = new ArrayDeque<>();
   private long sum;
 
-  Pace(long slots) {
-    this.slots = slots;
+  Pace(ChainParams params) {
+    this.params = params;
   }
 
   /** Slots never fall from one call to the next. */
-  void add(long slot, long transactions) {
+  void add(long slot, long places) {
     long before =
         counts.peekLast() instanceof Count last && last.slot == slot
-            ? counts.removeLast().transactions
+            ? counts.removeLast().places
             : 0;
-    counts.addLast(new Count(slot, before + transactions));
-    sum += transactions;
+    counts.addLast(new Count(slot, before + places));
+    sum += places;
     forgetBefore(slot);
   }
 
-  long endingAt(long slot) {
+  /** In places a millisecond. */
+  double endingAt(long slot) {
     forgetBefore(slot);
-    return sum;
+    return (double) sum / (UNITS * params.unitMillis());
   }
 
   private void forgetBefore(long slot) {
-    while (counts.peekFirst() instanceof Count first && first.slot <= slot - slots) {
-      sum -= counts.removeFirst().transactions;
+    while (counts.peekFirst() instanceof Count first
+        && first.slot <= slot - params.slotsIn(UNITS)) {
+      sum -= counts.removeFirst().places;
     }
   }
 }

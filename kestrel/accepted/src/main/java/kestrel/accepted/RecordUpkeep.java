@@ -1,5 +1,6 @@
 package kestrel.accepted;
 
+import java.util.List;
 import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.protocol.block.Header;
 import kestrel.txpool.KnownTransaction;
@@ -9,7 +10,8 @@ import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the records, and the count of the queue, in step with the pool. */
-record RecordUpkeep(Records records, WaitLimit waitLimit) implements PoolFollower {
+record RecordUpkeep(Records records, WaitLimit waitLimit, UsualTip usualTip)
+    implements PoolFollower {
   @Override
   public SubmitResult.@Nullable Outbid refusal(PooledTransaction newcomer) {
     return records.leaderRefuses(SenderNonce.of(newcomer), newcomer.transaction, newcomer.tip);
@@ -17,12 +19,12 @@ record RecordUpkeep(Records records, WaitLimit waitLimit) implements PoolFollowe
 
   @Override
   public void entered(PooledTransaction entry) {
-    waitLimit.pooled(entry.tip);
+    usualTip.add(entry.tip);
   }
 
   @Override
-  public void readyChanged(long priority, int by) {
-    waitLimit.readyChanged(priority, by);
+  public void readyChanged(PooledTransaction entry, int by) {
+    waitLimit.backlog.readyChanged(entry, by);
   }
 
   @Override
@@ -37,8 +39,8 @@ record RecordUpkeep(Records records, WaitLimit waitLimit) implements PoolFollowe
   }
 
   @Override
-  public void enacted(Header block, int transactions) {
-    waitLimit.enacted(block, transactions);
+  public void enacted(Header block, List<KnownTransaction> held) {
+    waitLimit.enacted(block, held);
   }
 
   @Override
@@ -48,7 +50,7 @@ record RecordUpkeep(Records records, WaitLimit waitLimit) implements PoolFollowe
 
   @Override
   public void retracted(Header block) {
-    waitLimit.retracted();
+    waitLimit.backlog.retracted();
     records.retract(block);
   }
 

@@ -96,6 +96,13 @@ final class Records {
     return bySenderNonce.get(senderNonce);
   }
 
+  /** Whether this nonce has a record, or a later one waits outside the pool. */
+  boolean awaits(SenderNonce senderNonce) {
+    return of(senderNonce) != null
+        || (waiting.get(senderNonce.sender()) instanceof NavigableMap<Long, NonceRecord> run
+            && run.higherKey(senderNonce.nonce()) != null);
+  }
+
   /** Oldest first. */
   Stream<KeptTransaction> all() {
     return byAge.stream();
@@ -142,8 +149,8 @@ final class Records {
     all().forEach(KeptTransaction::dismissWatchers);
   }
 
-  void setClient(KeptTransaction kept, String address, long priority) {
-    kept.arrival = waitLimit.kept(address, priority);
+  void setClient(KeptTransaction kept, String address) {
+    kept.arrival = waitLimit.kept(address, kept);
   }
 
   private NonceRecord open(SenderNonce senderNonce) {

@@ -1,116 +1,69 @@
 package kestrel.accepted;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import kestrel.execution.TransactionEra;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.BoundedMap;
+import kestrel.txpool.KnownTransaction;
 import kestrel.txpool.SubmitResult;
-import kestrel.txpool.Tips;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds by time the queue that clients may join (R5.1). The pool's lock guards it.
+ * Says whether a client's transaction may join the queue (R5.1). The pool's lock guards it.
  *
- * <p>A queue divided by its pace is a wait. A client's payment is in two queues, the network's and
- * its address's, and is refused only if both would keep it too long.
- *
- * <p>A long wait is tolerated, since a lost slot or a batch leaves one that soon drains. But an
- * address that has run into that bound offers more than the network carries, and is then held to a
- * wait that just keeps blocks full.
- *
- * <p>A short queue can carry less than a long one. So a payment that was refused and comes back may
- * join the long one, or a load between the two would be refused for ever after one pause.
+ * <p>There is one measure, a queue's wait: how long its oldest transaction will have waited if it
+ * goes last. It may well do so, since a newcomer can outrank it by a tip, by its kind, or only
+ * because the price has moved. So while anything is being passed over, the room for others shrinks,
+ * until a block has space for it. What peers sent counts too, so all nodes close together.
  */
 public final class WaitLimit {
-  /** Any network carries so many in a moment, so a slow one cannot starve itself of work. */
-  static final int LEAST_BACKLOG = 2_048;
+  private static final int SOON_UNITS = 3;
 
-  /**
-   * What is taken with no pace to go by. It lets 4,000 a second begin at once, and more would make
-   * the first payments of an overload late.
-   */
-  static final int BURST = 6_144;
+  /** Even with no queue, a transaction can miss the block or two that are on their way. */
+  private static final int SOON_SLOTS = 2;
 
-  /** The surplus that all addresses together may have waiting, besides what each has earned. */
-  private static final int FOR_LIGHT_USERS = 8_192;
+  /** From soon to late, and again from there to the end of the shortest era that is taken. */
+  private static final int MARGIN_SLOTS = 8;
 
-  static final int MOST_EARNED_SURPLUS = 64;
+  /** So small a part of a block keeps nothing out of it. */
+  private static final int TRIFLES_PER_BLOCK = 16;
 
-  private static final int PACE_UNITS = 4;
-  private static final int MEMORY_UNITS = 8;
-
-  /** Delays grow with the load, so this must reach back to before an overload. */
-  private static final int DELAY_MEMORY_UNITS = 128;
-
-  private static final int TOLERATED_UNITS = 3;
-  private static final int HELD_UNITS = 2;
-  private static final int LONGEST_DELAY_UNITS = 2;
-
-  /**
-   * For what is refused again. A crowd that came back sooner would find no more room, and refusing
-   * it would take the cores that make room.
-   */
-  private static final int LONGEST_RETRY_UNITS = 4;
-
-  private static final int TIPS = 63;
+  private static final int MOST_LIGHT_ADDRESSES = 512;
   private static final int MAX_ADDRESSES = 8_192;
 
   /**
-   * Who sent a kept transaction first.
+   * A client's transaction, from when it passes until its record closes.
    *
-   * @param isSurplus whether too long a backlog then ranked ahead of it
+   * @param since the head's number when it came
    */
-  record Arrival(String address, boolean isSurplus) {}
+  record Arrival(String address, long places, long since) {}
 
-  /** An address's kept transactions, and how many of them are surplus. */
-  private static final class Waiting {
-    int all;
-    int surplus;
-  }
+  private static final AgedPlaces NOTHING = new AgedPlaces();
 
-  /** A block of the head's chain above F. */
-  private record Unfinalized(long number, int transactions) {}
-
-  /** A finalized block, with the count that gave the pace then. */
-  private record Finalized(long slot, long carried, long delayMillis) {}
-
-  private static final Waiting NOTHING = new Waiting();
+  final Backlog backlog;
 
   private final ChainParams params;
   private final LongSupplier wallMillis;
   private final boolean refuses;
-  private final Deque<Unfinalized> unfinalized = new ArrayDeque<>();
-  private final Deque<Finalized> lately = new ArrayDeque<>();
-  private final Pace pace;
-  private final ReadyRanks ready = new ReadyRanks();
-  private final Map<String, Waiting> waiting = new HashMap<>();
+  private final long soonMillis;
+  private final long lateMillis;
+  private final Map<String, AgedPlaces> waiting = new HashMap<>();
   private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
-  private final Map<String, Long> refusedMillis = new BoundedMap<>(MAX_ADDRESSES);
 
-  /** When even the long queue last had no room for each address. */
-  private final Map<String, Long> overflowedMillis = new BoundedMap<>(MAX_ADDRESSES);
+  /** The places of those that have passed, and are still being validated. */
+  private long passing;
 
-  /** The last that entered the pool, shifted so that they sort as unsigned numbers. */
-  private final long[] tips = new long[TIPS];
-
-  private int nextTip;
-
-  /** Their median, unless they have changed since it was needed. */
-  private @Nullable Long usualTip;
-
-  private long inBlocks;
+  private long takenAtThisHead;
   private long finalizedSlot;
-  private long mostCarried;
-  private long leastDelayMillis;
 
-  /** When all the room that finality has made will have been given out. */
-  private long reopenedMillis;
+  /** When the backlog was last found long. */
+  private @Nullable Long longAtMillis;
 
   /**
    * @param refuses false if it is only to count
@@ -119,201 +72,134 @@ public final class WaitLimit {
     this.params = params;
     this.wallMillis = wallMillis;
     this.refuses = refuses;
-    this.pace = newPace();
-    Arrays.fill(tips, Long.MIN_VALUE);
-  }
-
-  void enacted(Header block, int transactions) {
-    unfinalized.addLast(new Unfinalized(block.number(), transactions));
-    inBlocks += transactions;
-  }
-
-  void retracted() {
-    inBlocks -= unfinalized.pollLast() instanceof Unfinalized last ? last.transactions : 0;
-  }
-
-  void finalized(Header block) {
-    finalizedSlot = block.slot();
-    long before = inBlocks;
-    while (unfinalized.peekFirst() instanceof Unfinalized next && next.number <= block.number()) {
-      inBlocks -= unfinalized.removeFirst().transactions;
-      pace.add(finalizedSlot, next.transactions);
-    }
-    long nowMillis = wallMillis.getAsLong();
-    long delayMillis = nowMillis - params.slotStartMillis(finalizedSlot);
-    lately.addLast(new Finalized(finalizedSlot, pace.endingAt(finalizedSlot), delayMillis));
-    while (lately.getFirst().slot <= finalizedSlot - params.slotsIn(DELAY_MEMORY_UNITS)) {
-      lately.removeFirst();
-    }
-    mostCarried =
-        lately.reversed().stream()
-            .takeWhile(each -> each.slot > finalizedSlot - params.slotsIn(MEMORY_UNITS))
-            .mapToLong(Finalized::carried)
-            .max()
-            .orElseThrow();
-    leastDelayMillis = lately.stream().mapToLong(Finalized::delayMillis).min().orElseThrow();
-    long freedMillis = (before - inBlocks) * units(PACE_UNITS) / Math.max(1, mostCarried);
-    long withheldMillis = withheldMillis() + freedMillis;
-    reopenedMillis = nowMillis + Math.min(withheldMillis, shortSpanMillis()) * 4 / 5;
+    this.backlog = new Backlog(params);
+    this.soonMillis = SOON_UNITS * params.unitMillis() + SOON_SLOTS * params.slotMillis();
+    this.lateMillis = soonMillis + MARGIN_SLOTS * params.slotMillis();
   }
 
   /**
-   * A block's room is given out a quarter faster than the pace. All at once, it would be filled by
-   * one burst, and after a lost slot two bursts would stay together, as a large block and an empty
-   * one.
-   */
-  private long withheldMillis() {
-    long leftMillis = reopenedMillis - wallMillis.getAsLong();
-    return leftMillis > shortSpanMillis() ? 0 : Math.max(0, leftMillis) * 5 / 4;
-  }
-
-  void pooled(long tip) {
-    tips[nextTip] = tip ^ Long.MIN_VALUE;
-    nextTip = (nextTip + 1) % TIPS;
-    usualTip = null;
-  }
-
-  /** So many more of this priority are ready in the pool. */
-  void readyChanged(long priority, int by) {
-    ready.change(priority, by);
-  }
-
-  Arrival kept(String address, long priority) {
-    long most = mostBacklog(isHeld(address));
-    // It is among the ready itself.
-    Arrival arrival = new Arrival(address, !ready.areFewerFrom(priority, most - inBlocks + 1));
-    count(arrival, 1);
-    return arrival;
-  }
-
-  void released(Arrival arrival) {
-    count(arrival, -1);
-  }
-
-  private void count(Arrival arrival, int by) {
-    Waiting own = waiting.computeIfAbsent(arrival.address, _ -> new Waiting());
-    own.all += by;
-    own.surplus += arrival.isSurplus ? by : 0;
-    if (own.all == 0) {
-      waiting.remove(arrival.address);
-    }
-  }
-
-  void finalizedFor(Arrival arrival) {
-    paces.computeIfAbsent(arrival.address, _ -> newPace()).add(finalizedSlot, 1);
-  }
-
-  long backlog() {
-    return ready.total() + inBlocks;
-  }
-
-  /**
-   * How many more this address may submit, whatever they are. It may be below 0.
+   * Whether it may pass, unless R5.1 lets it in any case.
    *
    * @param behindMillis a node that is slower than the network has its queue in the client's socket
    */
-  long room(String address, long behindMillis) {
-    return room(address, behindMillis, isHeld(address));
-  }
-
-  /** The same for those that were refused before. */
-  long roomForReturning(String address, long behindMillis) {
-    return room(address, behindMillis, false);
-  }
-
-  private long room(String address, long behindMillis, boolean isHeld) {
+  boolean hasRoom(Transaction transaction, String address, long head, long behindMillis) {
     if (!refuses) {
-      return Long.MAX_VALUE;
+      return true;
     }
-    Waiting own = waiting.getOrDefault(address, NOTHING);
-    long carried = paces.get(address) instanceof Pace its ? its.endingAt(finalizedSlot) : 0;
-    long few = Math.clamp(FOR_LIGHT_USERS / Math.max(1, waiting.size()), 1, AcceptedRoom.SHORT_RUN);
-    if (mustEmptySocket(address, behindMillis)) {
-      return few - own.all;
+    boolean isLong = isLong(backlog.ready.ageAt(head), backlog.places(), soonMillis);
+    if (isLong) {
+      longAtMillis = wallMillis.getAsLong();
     }
-    // A wallet's odd call that ranks with a flood must not shut out its payments that outrank it.
-    long mostSurplus =
-        few + Math.min(isHeld ? 0 : (own.all - own.surplus) / 4, MOST_EARNED_SURPLUS);
-    long byOwn =
-        Math.max(mostSurplus - own.surplus, carriedIn(spanMillis(isHeld), carried) - own.all);
-    return Math.max(mostBacklog(isHeld) - backlog(), byOwn);
+    if (endsTooSoon(transaction, head)) {
+      return false;
+    }
+    AgedPlaces own = waiting.getOrDefault(address, NOTHING);
+    if (isLong(backlog.expiring.ageAt(head), backlog.expiring.total(), lateMillis)) {
+      return isLight(own) && isTrifle(takenAtThisHead + passing);
+    }
+    return isLight(own)
+        || (!mustEmptySocket(behindMillis) && (!isLong || isGettingThrough(address, own, head)));
+  }
+
+  private double waitMillis(long ageBlocks, long places, double placesPerMilli) {
+    return ageBlocks * params.slotMillis() + places / placesPerMilli;
+  }
+
+  private boolean isLong(long ageBlocks, long places, long limitMillis) {
+    return !isTrifle(places + passing)
+        && waitMillis(ageBlocks, places + passing, backlog.placesPerMilli()) >= limitMillis;
+  }
+
+  /** Its payments outrank the backlog, or it sends fewer than it is served. */
+  private boolean isGettingThrough(String address, AgedPlaces own, long head) {
+    return paces.get(address) instanceof Pace pace
+        && waitMillis(own.ageAt(head), own.total(), pace.endingAt(finalizedSlot)) < soonMillis;
+  }
+
+  private boolean isLight(AgedPlaces own) {
+    return own.total() < (waiting.size() <= MOST_LIGHT_ADDRESSES ? AcceptedRoom.SHORT_RUN : 1);
+  }
+
+  private boolean isTrifle(long places) {
+    return places * TRIFLES_PER_BLOCK < params.maxTransactions();
+  }
+
+  /** What is sent again and again uses up its era. */
+  private boolean endsTooSoon(Transaction transaction, long head) {
+    long neededBlocks =
+        isCrowded()
+            ? Math.ceilDiv(lateMillis, params.slotMillis()) + MARGIN_SLOTS
+            : 2 * ((backlog.ready.total() + passing) / Math.max(1, params.maxTransactions()));
+    return neededBlocks > 0
+        && TransactionEra.of(transaction) instanceof TransactionEra era
+        && era.endFrom(head) - head < neededBlocks;
+  }
+
+  /** A clock that was set back must not prolong it by as much. */
+  private boolean isCrowded() {
+    return longAtMillis != null && Math.abs(wallMillis.getAsLong() - longAtMillis) < lateMillis;
   }
 
   /**
    * Refusing is far quicker than taking, so it soon empties a socket. If even that is too slow, a
    * quarter of the time still goes to taking, since only those who are taken stop coming back.
    */
-  private boolean mustEmptySocket(String address, long behindMillis) {
+  private boolean mustEmptySocket(long behindMillis) {
     long periodMillis = params.gossipMillis();
     return behindMillis % periodMillis > periodMillis / 4
-        && (behindMillis > units(1) || isHeld(address));
+        && (behindMillis > params.unitMillis() || isCrowded());
   }
 
-  boolean outbids(long tip) {
-    if (usualTip == null) {
-      usualTip = Arrays.stream(tips).sorted().toArray()[TIPS / 2] ^ Long.MIN_VALUE;
-    }
-    return Tips.canReplace(tip, usualTip);
-  }
-
-  /**
-   * If all that come back get in, the address offers no more than the network carries. Held on, it
-   * would have each payment refused once, for ever.
-   */
-  void foundRoomAgain(String address) {
-    if (!(overflowedMillis.get(address) instanceof Long millis && isWithin(HELD_UNITS, millis))) {
-      refusedMillis.remove(address);
-    }
-  }
-
-  SubmitResult.Busy refuse(String address, boolean hasReturned) {
-    if (hasReturned || !isHeld(address)) {
-      overflowedMillis.put(address, wallMillis.getAsLong());
-    }
-    refusedMillis.put(address, wallMillis.getAsLong());
-    long mostMillis = units(hasReturned ? LONGEST_RETRY_UNITS : 1);
-    // Those who were refused together should not return together.
+  /** Those who were refused together should not return together. */
+  SubmitResult.Busy refusal() {
+    long unitMillis = params.unitMillis();
     return new SubmitResult.Busy(
-        ThreadLocalRandom.current().nextLong(mostMillis / 2, mostMillis + 1));
+        ThreadLocalRandom.current().nextLong(Math.ceilDiv(unitMillis, 2), 2 * unitMillis + 1));
   }
 
-  private long mostBacklog(boolean isHeld) {
-    return Math.max(isHeld ? LEAST_BACKLOG : BURST, carriedIn(spanMillis(isHeld), mostCarried));
+  /** Counts it by its bytes, until it is {@link #judged}. Only the program can weigh it. */
+  Arrival passed(Transaction transaction, String address, long head) {
+    Arrival arrival = new Arrival(address, backlog.placesOf(transaction.encodedLength(), 0), head);
+    passing += arrival.places;
+    count(arrival, 1);
+    return arrival;
   }
 
-  private long spanMillis(boolean isHeld) {
-    if (!isHeld) {
-      return Math.max(shortSpanMillis(), units(TOLERATED_UNITS));
+  void judged(Arrival passed) {
+    passing -= passed.places;
+    count(passed, -1);
+  }
+
+  Arrival kept(String address, KeptTransaction kept) {
+    Arrival arrival = new Arrival(address, backlog.placesOf(kept.known), kept.takenAt);
+    takenAtThisHead += arrival.places;
+    count(arrival, 1);
+    return arrival;
+  }
+
+  void released(Arrival kept) {
+    count(kept, -1);
+  }
+
+  private void count(Arrival arrival, int by) {
+    AgedPlaces own = waiting.computeIfAbsent(arrival.address, _ -> new AgedPlaces());
+    own.change(arrival.since, by * arrival.places);
+    if (own.total() == 0) {
+      waiting.remove(arrival.address);
     }
-    return shortSpanMillis() - withheldMillis();
   }
 
-  private boolean isHeld(String address) {
-    return refusedMillis.get(address) instanceof Long millis && isWithin(HELD_UNITS, millis);
+  void enacted(Header block, List<KnownTransaction> held) {
+    backlog.enacted(block, held);
+    takenAtThisHead = 0;
   }
 
-  /** A clock that was set back must not prolong anything by as much. */
-  private boolean isWithin(int units, long sinceMillis) {
-    return Math.abs(wallMillis.getAsLong() - sinceMillis) < units(units);
+  void finalized(Header block) {
+    finalizedSlot = block.slot();
+    backlog.finalized(block);
   }
 
-  /** How long one takes that just misses a block, on a network with no queue. */
-  private long shortSpanMillis() {
-    long gossipMillis = params.gossipMillis();
-    long delayMillis =
-        Math.max(gossipMillis, Math.min(leastDelayMillis, units(LONGEST_DELAY_UNITS)));
-    return params.slotMillis() + gossipMillis / 2 + delayMillis;
-  }
-
-  private long carriedIn(long millis, long carried) {
-    return carried * millis / units(PACE_UNITS);
-  }
-
-  private Pace newPace() {
-    return new Pace(params.slotsIn(PACE_UNITS));
-  }
-
-  private long units(int count) {
-    return count * params.unitMillis();
+  void finalizedFor(Arrival kept) {
+    paces.computeIfAbsent(kept.address, _ -> new Pace(params)).add(finalizedSlot, kept.places);
   }
 }

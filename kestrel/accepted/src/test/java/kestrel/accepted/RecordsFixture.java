@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.chain.NonceIndex;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.txpool.PoolFixture;
@@ -33,8 +34,12 @@ abstract class RecordsFixture extends PoolFixture {
   }
 
   private AcceptedTransactions beside(TransactionPool followed, PoolLimits limits) {
-    WaitLimit waitLimit =
-        new WaitLimit(chain.genesis.params(), () -> wallMillis, limits.boundsWait());
+    return beside(followed, limits, chain.genesis.params());
+  }
+
+  final AcceptedTransactions beside(
+      TransactionPool followed, PoolLimits limits, ChainParams params) {
+    WaitLimit waitLimit = new WaitLimit(params, () -> wallMillis, limits.boundsWait());
     return new AcceptedTransactions(
         followed, limits, waitLimit, new AcceptedTransactions.Listener() {});
   }

@@ -1,5 +1,7 @@
 package kestrel.accepted;
 
+import static java.util.Objects.requireNonNull;
+import static kestrel.txpool.ToyChain.bornAt;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +21,11 @@ class WaitLimitTest extends RecordsFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
   private static final int FEW = AcceptedRoom.SHORT_RUN;
-  private static final int TAKEN = WaitLimit.BURST + FEW + WaitLimit.MOST_EARNED_SURPLUS;
+  private static final int BLOCK = 2000;
+
+  /** 3U and two slots. */
+  private static final int TAKEN = 5 * BLOCK;
+
   private static final int FLOODERS = 120;
 
   /** It sends no part of the flood. */
@@ -39,7 +45,7 @@ class WaitLimitTest extends RecordsFixture {
     assertThat(submit(unsound, FLOOD))
         .isInstanceOfSatisfying(
             SubmitResult.Busy.class,
-            busy -> assertThat(busy.retryAfterMillis()).isBetween(3000L, 6000L));
+            busy -> assertThat(busy.retryAfterMillis()).isBetween(3000L, 12_000L));
     assertThat(pool.size()).isEqualTo(TAKEN);
     assertThat(accepted.toSave()).hasSize(TAKEN);
     assertThat(refusals).hasSize(2);
@@ -65,6 +71,73 @@ class WaitLimitTest extends RecordsFixture {
     assertThat(submit(sentBy(WALLET, 121, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
     chain.hasNames = false;
     assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
+  }
+
+  @Test
+  void aGapCanBeFilledThoughWhatWaitsForItHasLeftThePool() {
+    Transaction later = sentBy(WALLET, 1, 0);
+    submit(later, FLOOD);
+    pool.runLocked(
+        () -> pool.queues().remove(requireNonNull(pool.known().get(later.hash()).pooled())));
+    floodUntilRefused();
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
+  }
+
+  @Test
+  void whatHasRunIsNeverRefusedAsBusyThoughTheNodeHasForgottenIt() {
+    Transaction paid = sentBy(WALLET, 0, 0);
+    submit(paid, FLOOD);
+    finalize(fill(1));
+    finalizeEmptyBlocks(300);
+    floodUntilRefused();
+    // The caller then looks for it in the store.
+    assertThat(submit(paid, FLOOD)).isEqualTo(new SubmitResult.Refused("stale"));
+    assertThat(submit(sentBy(WALLET, 1, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+  }
+
+  @Test
+  void aBatchThatRepeatsWhatTookTheLastPlaceIsNotToldThatItWasRefused() {
+    IntStream.range(0, TAKEN - 1).forEach(i -> submit(ofFlood(i), FLOOD));
+    ClientTransaction last = new ClientTransaction(sentBy(WALLET, 0, 0), null);
+    assertThat(accepted.acceptAll(List.of(last, last), FLOOD))
+        .containsExactly(new SubmitResult.Added(), new SubmitResult.Known());
+  }
+
+  @Test
+  void heavyTransactionsCountByTheirWeight() {
+    // As a batch of 100 transfers, which takes 40 places.
+    IntStream.range(0, TAKEN).forEach(i -> chain.weights.put(ofFlood(i), 80_100_000L));
+    assertThat(floodUntilRefused()).isEqualTo(TAKEN / 40);
+  }
+
+  @Test
+  void aLongBatchOfHeavyOnesIsWeighedAsItPasses() {
+    var all =
+        IntStream.range(0, 1000).mapToObj(i -> new ClientTransaction(ofFlood(i), null)).toList();
+    all.forEach(each -> chain.weights.put(each.transaction(), 80_100_000L));
+    assertThat(accepted.acceptAll(all, FLOOD)).filteredOn(SubmitResult::isTaken).hasSize(4 * 64);
+  }
+
+  @Test
+  void longTransactionsCountByTheirBytes() {
+    // Each takes 50 places.
+    assertThat(
+            IntStream.range(0, TAKEN)
+                .takeWhile(
+                    i -> submit(sentBy(i % FLOODERS, i / FLOODERS, 0, 52_500), FLOOD).isTaken()))
+        .hasSize(TAKEN / 50);
+  }
+
+  @Test
+  void whatHasLittleOfItsEraLeftIsTakenOnlyWhileThereIsNoQueue() {
+    finalizeEmptyBlocks(70);
+    assertThat(submit(bornAt(70 - 60, WALLET, 0), TILL).isTaken()).isTrue();
+    IntStream.range(0, 2 * BLOCK).forEach(_ -> submit(ofFlood(flooded++), FLOOD));
+    assertThat(submit(bornAt(70 - 60, WALLET, 1), TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(bornAt(70 - 50, WALLET, 1), TILL).isTaken()).isTrue();
+    floodUntilRefused();
+    assertThat(submit(bornAt(70 - 50, WALLET, 2), TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(bornAt(70 - 40, WALLET, 2), TILL).isTaken()).isTrue();
   }
 
   @Test
@@ -95,35 +168,6 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  void whatRanksAheadOfTheBacklogIsNotRefusedForItHoweverManyAddressesFlood() {
-    floodUntilRefused();
-    IntStream.range(0, 64).forEach(i -> sendUntilRefused("bot " + i));
-    chain.date++;
-    // Until they are too many themselves.
-    assertThat(sendUntilRefused(TILL)).isEqualTo(TAKEN);
-  }
-
-  @Test
-  void whatCameWhileTheBacklogWasShortIsNotHeldAgainstItsAddress() {
-    chain.date++;
-    IntStream.range(0, 99).forEach(i -> submit(sentBy(WALLET, i, 0), TILL));
-    chain.date--;
-    floodUntilRefused();
-    chain.date++;
-    assertThat(IntStream.range(0, 99))
-        .allMatch(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken());
-  }
-
-  @Test
-  void overtakingBuysALittleRoomForWhatDoesNot() {
-    floodUntilRefused();
-    chain.date++;
-    assertThat(IntStream.range(0, 99)).allMatch(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken());
-    chain.date--;
-    assertThat(sendUntilRefused(TILL)).isEqualTo(FEW + 99 / 4);
-  }
-
-  @Test
   void whatWaitsBehindGapsIsNoBacklog() {
     IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, 1 + i / FLOODERS, 0)));
     assertThat(accepted.backlog()).isZero();
@@ -144,32 +188,39 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  void aFloodIsHeldToFullBlocksAndAShortWaitWhileOthersHaveRoom() {
-    for (int slot = 0; slot < 4; slot++) {
-      floodUntilRefused();
-      finalize(fill(2000));
-    }
-    // The room of the last block comes back over 4.8 s.
-    wallMillis += 4000;
+  void theRoomShrinksByABlockForEachThatPassesSomethingOver() {
     floodUntilRefused();
-    assertThat(accepted.backlog()).isEqualTo(FEW + 2500 - 334);
-    wallMillis += 800;
-    floodUntilRefused();
-    // 2,000 in 6 s, for a slot, half of T, and a delay of T.
-    assertThat(accepted.backlog()).isEqualTo(2500);
-    assertThat(IntStream.range(0, 99)).allMatch(i -> submit(sentBy(WALLET, i, 0), TILL).isTaken());
+    finalize(fill(BLOCK));
+    assertThat(floodUntilRefused()).isZero();
+    finalize(fill(BLOCK));
+    finalize(fill(BLOCK));
+    finalize(fill(BLOCK));
+    assertThat(floodUntilRefused()).as("beside a block's worth that is four blocks old").isZero();
+    finalize(fill(BLOCK));
+    assertThat(IntStream.range(0, 2 * BLOCK)).allMatch(_ -> submit(ofFlood(flooded++), FLOOD).isTaken());
+  }
 
-    wallMillis += 12_000;
-    floodUntilRefused();
-    assertThat(accepted.backlog()).isEqualTo(TAKEN - FEW);
+  @Test
+  void whatNoBlockTakesKeepsNobodyOutForGood() {
+    offer(sentBy(WALLET, 0, 0));
+    finalizeEmptyBlocks(10);
+    assertThat(floodUntilRefused()).as("a sixteenth of a block").isEqualTo(BLOCK / 16 - 1);
+    finalizeEmptyBlocks(65);
+    assertThat(floodUntilRefused()).isEqualTo(TAKEN - BLOCK / 16);
   }
 
   @Test
   void aNodeThatCannotKeepUpWithAClientRefusesItThoughTheBacklogIsShort() {
     assertThat(takenOfFifty(0, 5900)).isEqualTo(50);
     assertThat(takenOfFifty(1, 6251)).isZero();
-    assertThat(takenOfFifty(1, 251)).as("it is held now").isZero();
-    assertThat(takenOfFifty(1, 250)).isEqualTo(50);
+    assertThat(takenOfFifty(1, 251)).isEqualTo(50);
+    flooded = 2 * FLOODERS;
+    IntStream.range(0, 140).forEach(i -> offer(sentBy(50 + i % 70, i / 70, 0)));
+    floodUntilRefused();
+    finalize(fill(TAKEN));
+    submit(sentBy(WALLET, 0, 0, 20_000), FLOOD);
+    assertThat(takenOfFifty(100, 251)).as("while it is crowded").isZero();
+    assertThat(takenOfFifty(100, 250)).isEqualTo(50);
   }
 
   @Test
@@ -177,42 +228,6 @@ class WaitLimitTest extends RecordsFixture {
     IntStream.range(0, 1000).forEach(i -> submit(sentBy(50 + i % 50, 1 + i / 50, 0), FLOOD));
     assertThat(takenOfFifty(0, 60_900)).isZero();
     assertThat(takenOfFifty(0, 61_100)).isEqualTo(50);
-  }
-
-  @Test
-  void whatComesBackAfterARefusalMayJoinTheLongQueueButNoLongerOne() {
-    floodUntilRefused();
-    List<ClientTransaction> refused =
-        IntStream.range(0, 3000)
-            .mapToObj(i -> new ClientTransaction(ofFlood(flooded + i), null))
-            .toList();
-    assertThat(accepted.acceptAll(refused, FLOOD)).noneMatch(SubmitResult::isTaken);
-    finalize(fill(2000));
-    assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
-    assertThat(accepted.acceptAll(refused, FLOOD)).anyMatch(SubmitResult::isTaken);
-    assertThat(pool.size()).isEqualTo(WaitLimit.BURST);
-  }
-
-  @Test
-  void whatIsRefusedAgainIsAskedToStayAwayForLonger() {
-    floodUntilRefused();
-    Transaction late = sentBy(WALLET, 0, 0);
-    assertThat(((SubmitResult.Busy) submit(late, FLOOD)).retryAfterMillis())
-        .isBetween(3000L, 6000L);
-    assertThat(((SubmitResult.Busy) submit(late, FLOOD)).retryAfterMillis())
-        .isBetween(12_000L, 24_000L);
-  }
-
-  @Test
-  void anAddressIsHeldNoLongerOnceAllThatComeBackGetIn() {
-    floodUntilRefused();
-    finalize(fill(2000));
-    for (int i = 0; i < 3; i++) {
-      assertThat(submit(sentBy(WALLET, i, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
-      wallMillis += 5000;
-    }
-    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD).isTaken()).isTrue();
-    assertThat(submit(sentBy(WALLET + 1, 0, 0), FLOOD).isTaken()).isTrue();
   }
 
   private long takenOfFifty(int nonce, long behindMillis) {
@@ -226,42 +241,25 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  void delaysThatAnOverloadCausesDoNotLengthenTheQueue() {
-    for (int slot = 0; slot < 12; slot++) {
-      Block block = fill(0);
-      wallMillis += slot == 0 ? 0 : 4000;
-      finalize(block);
-    }
-    for (int slot = 0; slot < 4; slot++) {
-      floodUntilRefused();
-      Block block = fill(2000);
-      wallMillis += 4000;
-      finalize(block);
-    }
-    wallMillis += 4800;
-    floodUntilRefused();
-    assertThat(accepted.backlog()).isEqualTo(FEW + 2500);
-  }
-
-  @Test
   void anAddressWhosePaymentsAreQuickIsNotRefusedForAnotherNodesBacklog() {
     List<Transaction> paid = new ArrayList<>();
     IntStream.range(0, 100).forEach(nonce -> paid.add(sentBy(WALLET, nonce, 0)));
     paid.forEach(each -> submit(each, TILL));
-    IntStream.range(0, 9000).forEach(i -> offer(sentBy(i % FLOODERS, i / FLOODERS, 0)));
+    IntStream.range(0, TAKEN).forEach(i -> offer(sentBy(i % FLOODERS, i / FLOODERS, 0)));
     finalize(extend(paid.toArray(Transaction[]::new)));
     submit(sentBy(WALLET + 2, 0, 0), TILL);
-    // 100 in 4U, for 3U.
+    // 100 in 4U, for 3U and two slots.
     assertThat(
-            IntStream.range(0, 99).takeWhile(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken()))
-        .hasSize(75 - 1);
+            IntStream.range(0, 127)
+                .takeWhile(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken()))
+        .hasSize(125 - 1);
   }
 
   @Test
   void aNodeThatIsToldNotToRefusesNothing() {
     AcceptedTransactions open =
         newRecords(new PoolLimits(65_536, 32 << 20, 8_192, false), pool.head());
-    assertThat(IntStream.range(0, 9000))
+    assertThat(IntStream.range(0, TAKEN + BLOCK))
         .allMatch(i -> open.accept(sentBy(i % FLOODERS, i / FLOODERS, 0), FLOOD, null).isTaken());
   }
 

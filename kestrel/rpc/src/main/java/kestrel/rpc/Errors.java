@@ -55,7 +55,9 @@ final class Errors {
 
   static RpcError busy(long retryAfterMillis) {
     Map<String, Object> data = new LinkedHashMap<>();
-    data.put("reason", "the network is busy; send it again later, or sign it with a higher tip");
+    data.put(
+        "reason",
+        "the network is busy; send it again later, or sign it with a higher tip, or with a new era if its own ends soon");
     data.put("retry_after_millis", retryAfterMillis);
     return new RpcError(1016, "Not taken", data);
   }

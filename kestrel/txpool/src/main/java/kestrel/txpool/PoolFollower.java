@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import java.util.List;
 import kestrel.protocol.block.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,8 @@ public interface PoolFollower {
 
   default void entered(PooledTransaction entry) {}
 
-  /** So many more of this priority are ready. */
-  default void readyChanged(long priority, int by) {}
+  /** With 1 it has become ready, and with -1 it has stopped being so, or has left. */
+  default void readyChanged(PooledTransaction entry, int by) {}
 
   /** One that it keeps has entered, or has become ready or stopped being so. */
   default void ranked(KnownTransaction.Kept kept, PooledTransaction entry) {}
@@ -25,7 +26,7 @@ public interface PoolFollower {
   default void dropped(KnownTransaction.Kept kept) {}
 
   /** The head has moved to its child. {@link #included} follows for those that it keeps. */
-  default void enacted(Header block, int transactions) {}
+  default void enacted(Header block, List<KnownTransaction> held) {}
 
   default void included(KnownTransaction.Kept kept, Header block) {}
 

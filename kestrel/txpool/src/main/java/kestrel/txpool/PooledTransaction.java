@@ -26,6 +26,9 @@ public final class PooledTransaction {
   /** Where its era began on the chain at whose head it entered (X7). */
   public final @Nullable BlockId birth;
 
+  /** The fuel that it pays for, or 0 if the program does not say (R5.1). */
+  public final long callWeight;
+
   final long weight;
   final long arrival;
 
@@ -34,6 +37,7 @@ public final class PooledTransaction {
 
   long checkedAt;
   boolean ready;
+  long readySince;
   boolean isLocal;
 
   // These are set as it enters, so that no later step has to search for it.
@@ -52,7 +56,7 @@ public final class PooledTransaction {
   PooledTransaction(
       Transaction transaction,
       Validity.Valid valid,
-      long tip,
+      ProgramAnswer answer,
       @Nullable BlockId birth,
       long weight,
       long arrival,
@@ -61,7 +65,8 @@ public final class PooledTransaction {
     this.sender = valid.sender();
     this.nonce = valid.nonce();
     this.priority = valid.priority();
-    this.tip = tip;
+    this.tip = answer.tip();
+    this.callWeight = answer.weight();
     this.birth = birth;
     this.lastBlock = valid.lastBlock();
     this.weight = weight;
@@ -76,6 +81,11 @@ public final class PooledTransaction {
 
   public boolean isReady() {
     return ready;
+  }
+
+  /** The head's number when it last became ready. */
+  public long readySince() {
+    return readySince;
   }
 
   /** How many of its sender's nonces must be used before its own. */

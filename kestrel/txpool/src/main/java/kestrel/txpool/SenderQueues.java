@@ -28,7 +28,7 @@ public final class SenderQueues {
     /** It has entered, or has become ready or stopped being so. */
     void ranked(PooledTransaction entry, RankedTransaction rank);
 
-    void readyChanged(long priority, int by);
+    void readyChanged(PooledTransaction entry, int by);
 
     /** It is dropped or replaced, or another has used its nonce. */
     void gone(PooledTransaction entry);
@@ -346,7 +346,7 @@ public final class SenderQueues {
   private void unlink(PooledTransaction entry) {
     entry.queue.remove(entry);
     if (entry.ready) {
-      observer.readyChanged(entry.priority, -1);
+      observer.readyChanged(entry, -1);
     } else {
       notReady.remove(entry);
     }
@@ -393,7 +393,7 @@ public final class SenderQueues {
 
   private void setReady(SenderQueue queue, PooledTransaction entry, boolean ready) {
     if (ready != entry.ready) {
-      observer.readyChanged(entry.priority, ready ? 1 : -1);
+      observer.readyChanged(entry, ready ? 1 : -1);
     }
     setMember(notReady, entry, !ready);
     queue.setReady(entry, ready);

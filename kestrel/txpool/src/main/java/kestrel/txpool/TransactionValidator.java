@@ -1,5 +1,6 @@
 package kestrel.txpool;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import kestrel.crypto.Key;
@@ -18,6 +19,11 @@ public interface TransactionValidator {
   }
 
   List<@Nullable TransactionName> names(Header at, List<Transaction> transactions);
+
+  /** The fuel that each pays for, or 0 if the program does not say (R5.1). */
+  default List<Long> weights(Header at, List<Transaction> transactions) {
+    return Collections.nCopies(transactions.size(), 0L);
+  }
 
   /** Whether this block is known to have another program than its parent (X2, X2.2). */
   default boolean beginsProgram(Header block) {

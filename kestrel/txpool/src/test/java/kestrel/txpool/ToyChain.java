@@ -40,6 +40,8 @@ public final class ToyChain implements TransactionValidator {
   /** Their senders cannot pay their tips. */
   public final Set<Transaction> tooDear = new HashSet<>();
 
+  public final Map<Transaction, Long> weights = new HashMap<>();
+
   /** Whether the program can name transactions. */
   public boolean hasNames = true;
 
@@ -133,6 +135,11 @@ public final class ToyChain implements TransactionValidator {
                 ? new TransactionName(account(bytes[0]), bytes[1], bytes[2] * Tips.MIN_RAISE)
                 : null)
         .toList();
+  }
+
+  @Override
+  public List<Long> weights(Header at, List<Transaction> transactions) {
+    return transactions.stream().map(each -> weights.getOrDefault(each, 0L)).toList();
   }
 
   public NonceIndex.Use use(Key sender, long nonce, Header finalized) {

@@ -366,6 +366,11 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     }
 
     @Override
+    public List<Long> weights(Header at, List<Transaction> transactions) {
+      return importer.weights(at, transactions);
+    }
+
+    @Override
     public OptionalLong nonce(Header at, Key account) {
       return importer.nonce(at, account);
     }
