@@ -25,7 +25,7 @@ record PendingTransactions(ChainView view, TransactionPool pool) {
 
   private List<Waiting> waiting(Arguments arguments) {
     Key sender = arguments.has(0) ? arguments.parsed(0, Ss58::account) : null;
-    view.caughtUp();
+    pool.reach(view.caughtUp().finalized());
     return new NonceGaps(pool)
         .list(sender, MAX_WAITING).stream()
             .map(each ->

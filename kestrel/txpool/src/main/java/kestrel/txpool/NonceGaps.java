@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -13,8 +15,26 @@ public record NonceGaps(TransactionPool pool) {
     return pool.locked(() -> pool.queues().size() - pool.queues().readyCount());
   }
 
-  /** One sender's by nonce, or with null everyone's, oldest first. */
+  /**
+   * One sender's by nonce, or with null everyone's, oldest first. The pool learns only in turn that
+   * a block has filled a gap with what it never held, so each sender's nonce is read first.
+   */
   public List<Waiting> list(@Nullable Key sender, int most) {
+    Set<Key> read = new HashSet<>();
+    while (true) {
+      List<Waiting> listed = asPooled(sender, most);
+      List<Key> unread = listed.stream().map(Waiting::sender).filter(read::add).toList();
+      if (unread.isEmpty()) {
+        return listed;
+      }
+      pool.eachAtHead(
+          unread,
+          (at, some) -> some.stream().map(each -> pool.validator().nonce(at, each)).toList(),
+          (each, nonce) -> nonce.ifPresent(next -> pool.queues().setAccountNonce(each, next)));
+    }
+  }
+
+  private List<Waiting> asPooled(@Nullable Key sender, int most) {
     return pool.locked(() ->
         pool.queues().behindGaps(sender).stream()
             .limit(most)

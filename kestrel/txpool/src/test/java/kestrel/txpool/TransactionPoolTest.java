@@ -15,6 +15,14 @@ class TransactionPoolTest extends PoolFixture {
   }
 
   @Test
+  void aNonceThatABlockHasUsedIsNotCalledMissing() {
+    offer(sentBy(1, 2, 0), sentBy(2, 1, 0));
+    pool.enact(chain.child(pool.head(), sentBy(1, 0, 0), sentBy(2, 0, 0)));
+    assertThat(new NonceGaps(pool).list(null, 1000))
+        .containsExactly(new NonceGaps.Waiting(sentBy(1, 2, 0).hash(), ToyChain.account(1), 2, 1));
+  }
+
+  @Test
   void offersTheHighestTipFirstAndKeepsNoncesRising() {
     offer(sentBy(1, 0, 1), sentBy(1, 1, 9), sentBy(1, 2, 1), sentBy(2, 0, 0), sentBy(3, 0, 5));
     assertThat(candidates())
