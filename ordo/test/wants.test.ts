@@ -270,4 +270,5 @@ test("while finality lags, a late author sheds intake after 2U, and takes fewer 
     ["false 2000", "true 2000", "true 2000", "true 1000", "false 2000"],
   );
   assert.equal(state(1, 36_000, 1600), "true 1400");
+  assert.equal(state(1, 36_000, 1601.25), "true 1402", "a count of transactions is whole");
 });

@@ -286,7 +286,7 @@ export class Executor {
     const { maxTransactions } = store.params;
     if (!this.hasBeenLateFor(SHRINKING_UNITS)) return maxTransactions;
     const half = store.body(tree.head.header.hash)!.length / 2;
-    return Math.max(half, maxTransactions / 16, (7 / 8) * blockLimit.pace);
+    return Math.ceil(Math.max(half, maxTransactions / 16, (7 / 8) * blockLimit.pace));
   }
 
   /** Announces and stores the block that was built last, now that it is sealed. */
