@@ -9,7 +9,9 @@ import {
   lstatSync,
   openSync,
   readFileSync,
+  readdirSync,
   renameSync,
+  statSync,
   writeFileSync,
 } from "node:fs";
 import { mkdir, readFile, rm } from "node:fs/promises";
@@ -41,11 +43,65 @@ export function ifIntact(name: string, stored: Buffer): Buffer | undefined {
   return checksum(name, contents).equals(stored.subarray(0, CHECKSUM_BYTES)) ? contents : undefined;
 }
 
+/** The system's own word for what went wrong. */
+export function codeOf(error: unknown): string | undefined {
+  return ((error instanceof DiskFault ? error.cause : error) as NodeJS.ErrnoException)?.code;
+}
+
+/** Only the system's word that there is no such file means absent. Any other failure may pass. */
+function absentOrThrow(path: string, cause: unknown): undefined {
+  if (codeOf(cause) === "ENOENT" || codeOf(cause) === "ENOTDIR") return undefined;
+  throw new DiskFault(`cannot read ${path}: ${(cause as Error).message}`, { cause });
+}
+
+function ifPresent<T>(path: string, read: () => T): T | undefined {
+  try {
+    return read();
+  } catch (error) {
+    return absentOrThrow(path, error);
+  }
+}
+
 export function readIfPresent(path: string): Promise<Buffer | undefined> {
-  return readFile(path).catch((error: NodeJS.ErrnoException) => {
-    if (error.code !== "ENOENT") throw new DiskFault(`cannot read ${path}: ${error.message}`);
-    return undefined;
-  });
+  return readFile(path).catch((error) => absentOrThrow(path, error));
+}
+
+export function readNowIfPresent(path: string): Buffer | undefined {
+  return ifPresent(path, () => readFileSync(path));
+}
+
+/** `existsSync` would take a failure for an absence. */
+export function isPresent(path: string): boolean {
+  return !!ifPresent(path, () => statSync(path));
+}
+
+export function namesIn(folder: string): string[] {
+  return ifPresent(folder, () => readdirSync(folder)) ?? [];
+}
+
+/** For a look at what may be another user's, and is then no concern of this node. */
+export function unlessForbidden<T>(look: () => T): T | undefined {
+  try {
+    return look();
+  } catch (error) {
+    if (codeOf(error) !== "EACCES") throw error;
+  }
+}
+
+/** Gives a file that is about to be replaced a second name, which keeps it. Doing so again adds none. */
+export async function setAside(path: string): Promise<string> {
+  const aside = `${path}.aside-${statSync(path, { bigint: true }).ino}`;
+  linkUnlessPresent(path, aside);
+  await syncFolder(dirname(path));
+  return aside;
+}
+
+function linkUnlessPresent(from: string, path: string): void {
+  try {
+    linkSync(from, path);
+  } catch (error) {
+    if (codeOf(error) !== "EEXIST") throw writeFault(path, error);
+  }
 }
 
 /** For a file that an operator may have edited. A byte order mark is left out. */
@@ -144,12 +200,7 @@ export async function renameFile(from: string, path: string): Promise<void> {
 export async function createUnlessPresent(path: string, contents: string): Promise<void> {
   const draft = newDraftFor(path);
   await sync(draft, "wx", contents);
-  try {
-    linkSync(draft, path);
-  } catch (error) {
-    const { code, message } = error as NodeJS.ErrnoException;
-    if (code !== "EEXIST") throw new DiskFault(`cannot write ${path}: ${message}`);
-  }
+  linkUnlessPresent(draft, path);
   await removeFile(draft);
 }
 

@@ -4,7 +4,6 @@
  */
 
 import { ClassicLevel } from "classic-level";
-import { existsSync } from "node:fs";
 import { join } from "node:path";
 import { Database } from "./chain/database.js";
 import { Hash, Transaction } from "./core/codec/block.js";
@@ -21,7 +20,7 @@ import {
 } from "./core/codec/scale.js";
 import { PRECOMMIT, PREVOTE, PROPOSAL } from "./core/codec/votes.js";
 import { comparePositions } from "./core/consensus/set.js";
-import { ifIntact, removeFile } from "./disk.js";
+import { ifIntact, isPresent, removeFile } from "./disk.js";
 import type { Journal } from "./pool/journal.js";
 import { Facts, restored, save } from "./pool/kept.js";
 import { report } from "./report.js";
@@ -94,7 +93,7 @@ export async function migrateAccepted(folder: string, journal: Journal): Promise
   for (const key of keys) journal.delete(key);
   await journal.flush();
 
-  if (!existsSync(join(folder, "CURRENT"))) return;
+  if (!isPresent(join(folder, "CURRENT"))) return;
   const advice = "Delete CURRENT there, and have clients send their open transactions again";
   const database = await Database.open(folder, true, advice);
   migrateKept(

@@ -2,17 +2,21 @@
 
 import { createPrivateKey, createPublicKey, generateKeyPairSync, sign } from "node:crypto";
 import type { KeyObject } from "node:crypto";
-import { existsSync, readdirSync } from "node:fs";
-import { readFile } from "node:fs/promises";
+import { lstatSync } from "node:fs";
 import { hostname } from "node:os";
 import { dirname, join } from "node:path";
 import { hashOf } from "../core/crypto.js";
 import {
   createUnlessPresent,
+  isPresent,
   makeFolder,
+  namesIn,
   readIfPresent,
+  readNowIfPresent,
   removeFile,
   replaceFile,
+  setAside,
+  unlessForbidden,
 } from "../disk.js";
 import { report } from "../report.js";
 import { rawKey } from "./handshake.js";
@@ -33,41 +37,64 @@ function copyFile({ data, mirror }: Folders): string {
   return join(mirror, "keepers", `${hashOf(Buffer.from(`${hostname()} ${data}`))}.pem`);
 }
 
+/** Most changes to a secret give another sound one, so its file also says which it should be. */
+const CHECK_LINE = /^identity (0x[0-9a-f]{64})$/m;
+
+function withCheckLine({ key, tls }: Identity): string {
+  return CHECK_LINE.test(tls.key) ? tls.key : `${tls.key.trimEnd()}\nidentity ${key}\n`;
+}
+
 /** A folder that no node has run on takes the copy, so deleting the file alone gives a new one. */
 export async function loadIdentity(folders: Folders): Promise<Identity> {
   const file = identityFile(folders.data);
-  const own = await readIdentity(file);
+  const own = await readIdentity(file, copyFile(folders));
   if (own) return own;
-  const hasRun = existsSync(join(folders.data, "operator-address"));
-  const copy = !hasRun && existsSync(copyFile(folders)) && (await readIdentity(copyFile(folders)));
-  await createUnlessPresent(file, copy ? copy.tls.key : newIdentityKey());
+  const hasRun = isPresent(join(folders.data, "operator-address"));
+  const copy = hasRun ? undefined : await readIdentity(copyFile(folders));
+  await createUnlessPresent(file, withCheckLine(copy ?? identityOf(newIdentityKey())));
   return (await readIdentity(file))!;
 }
 
-export async function copyIdentity(folders: Folders, { tls }: Identity): Promise<void> {
-  const file = copyFile(folders);
+export async function copyIdentity(folders: Folders, identity: Identity): Promise<void> {
+  const [own, file] = [identityFile(folders.data), copyFile(folders)];
+  const pem = withCheckLine(identity);
+  const isSame = (stored?: Buffer) =>
+    [pem, pem.replace(CHECK_LINE, "")].some((it) => it.trim() === `${stored}`.trim());
   try {
     await makeFolder(dirname(file));
-    await replaceFile(file, tls.key);
+    const earlier = await readIfPresent(file);
+    if (earlier && !isSame(earlier)) {
+      report(
+        `WARNING: the identity in ${own} is not the one that was last used there. ` +
+          `If that is not meant, stop the node, and put ${await setAside(file)} in its place`,
+      );
+    }
+    await replaceFile(file, pem);
+    // Earlier releases wrote no such line. A link is the operator's, and stays one.
+    if (pem !== identity.tls.key && lstatSync(own).isFile()) await replaceFile(own, pem);
     // A new node at a path that this one has left must not become its twin.
-    for (const name of readdirSync(dirname(file)).filter((it) => it.endsWith(".pem"))) {
+    for (const name of namesIn(dirname(file)).filter((it) => it.endsWith(".pem"))) {
       const other = join(dirname(file), name);
-      const pem = await readFile(other, "utf8").catch(() => "");
-      if (other !== file && pem === tls.key) await removeFile(other);
+      if (other !== file && isSame(unlessForbidden(() => readNowIfPresent(other))))
+        await removeFile(other);
     }
   } catch (error) {
     report(`WARNING: the identity would be lost with the data folder: ${(error as Error).message}`);
   }
 }
 
-export async function readIdentity(file: string): Promise<Identity | undefined> {
-  const pem = await readIfPresent(file);
+export async function readIdentity(file: string, copy?: string): Promise<Identity | undefined> {
+  const pem = (await readIfPresent(file))?.toString();
+  if (pem === undefined) return undefined;
   try {
-    return pem && identityOf(String(pem));
+    const identity = identityOf(pem);
+    const [, stated = identity.key] = CHECK_LINE.exec(pem) ?? [];
+    if (stated !== identity.key) throw new Error(`it is damaged, and should hold ${stated}`);
+    return identity;
   } catch (error) {
     throw new Error(
-      `${file} holds no Ed25519 key (${(error as Error).message}). Restore it, or delete it to get ` +
-        `a new identity, which a signer must then be given`,
+      `${file} holds no sound identity (${(error as Error).message}). Restore it${copy ? ` from ${copy}` : ""}, ` +
+        `or delete it to get a new one, which a signer must then be given`,
     );
   }
 }

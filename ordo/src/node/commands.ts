@@ -1,7 +1,7 @@
 /** The commands `run`, `init`, `identity`, `history` and `accepted`. */
 
 import { once } from "node:events";
-import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { readGenesis } from "../chain/genesis.js";
@@ -13,7 +13,7 @@ import type { Hash, Header } from "../core/codec/block.js";
 import { toSave } from "../core/consensus/consensus.js";
 import { Slots } from "../core/consensus/slots.js";
 import { hashOf } from "../core/crypto.js";
-import { makeFolder } from "../disk.js";
+import { isPresent, makeFolder } from "../disk.js";
 import { migrateAccepted } from "../migrate.js";
 import { copyIdentity, identityFile, loadIdentity, readIdentity } from "../network/identity.js";
 import { Network } from "../network/network.js";
@@ -73,7 +73,7 @@ function openSigning({ data, mirror, pairs }: Config, genesis: Header, autoResum
 /** A node whose keys are in a signer has saved rounds too (G2), as has one whose keys have gone (S11). */
 async function openRounds({ data, pairs, signer }: Config, store: ChainStore) {
   const folder = join(data, "signing", "rounds");
-  if (pairs.length === 0 && !signer && !existsSync(folder)) return undefined;
+  if (pairs.length === 0 && !signer && !isPresent(folder)) return undefined;
   return RoundsStore.open(folder, store);
 }
 
@@ -176,7 +176,7 @@ export async function trustLogs(config: Config, logs: SigningFolder): Promise<vo
         "run history export, and then history import of that file",
     );
   }
-  const number = existsSync(join(config.data, "chain")) ? await highestStored(config) : 0;
+  const number = isPresent(join(config.data, "chain")) ? await highestStored(config) : 0;
   for (const log of number > 0 ? logs.own : []) log.raiseTerm(termAbove(number));
   await logs.setTrust(true);
 }
@@ -202,7 +202,7 @@ export async function moveAccepted(config: Config, verb: "export" | "import", fi
 
 /** No Kestrel would ever read what Ordo saved beside its `transactions`. */
 async function openToImport(config: Config): Promise<Journal> {
-  if (existsSync(join(config.data, "transactions")) && !existsSync(identityFile(config.data))) {
+  if (isPresent(join(config.data, "transactions")) && !isPresent(identityFile(config.data))) {
     throw new Error(`${config.data} is a Kestrel's data folder. Use kestrel accepted import`);
   }
   return openAccepted(config);
@@ -210,10 +210,10 @@ async function openToImport(config: Config): Promise<Journal> {
 
 /** An export says that this is all that was accepted, which a new or an old folder cannot know. */
 async function openToExport(config: Config): Promise<Journal> {
-  const has = (name: string) => existsSync(join(config.data, name));
+  const has = (name: string) => isPresent(join(config.data, name));
   const isUsed = hasJournal(join(config.data, "accepted")) || has("accepted/CURRENT");
   const journal = isUsed && (await openAccepted(config));
-  const hasRun = has("chain") && existsSync(identityFile(config.data));
+  const hasRun = has("chain") && isPresent(identityFile(config.data));
   if (!journal || (!hasRun && journal.keys("").length === 0)) {
     throw new Error(
       `no node has saved accepted transactions in ${config.data}. Is it the right folder?`,

@@ -1,13 +1,13 @@
 /** The file that docs/configuration.md describes. Settings that Ordo does not use are ignored. */
 
-import { existsSync, lstatSync, readFileSync, readlinkSync, realpathSync, statSync } from "node:fs";
+import { lstatSync, readFileSync, readlinkSync, realpathSync, statSync } from "node:fs";
 import { homedir } from "node:os";
 import { basename, dirname, join, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
 import { fromHex } from "../core/codec/scale.js";
 import { parseCheckpoint } from "../core/consensus/expiry.js";
 import { KeyPair } from "../core/crypto.js";
-import { readText } from "../disk.js";
+import { isPresent, readText, unlessForbidden } from "../disk.js";
 import { parseAddress } from "../network/addresses.js";
 import { readSubstitutes } from "../core/execution/substitutes.js";
 
@@ -106,10 +106,10 @@ export function readConfig(file: string) {
   const hasSigner = !!(toml.validator?.signer ?? toml.validator?.signer_identity);
   // A full node may say where its list of keepers goes (R5.4).
   const namesOnlyMirror = Object.keys(toml.validator ?? {}).join() === "mirror";
-  const isFull = !toml.validator || (namesOnlyMirror && !existsSync(seedFile()));
+  const isFull = !toml.validator || (namesOnlyMirror && !isPresent(seedFile()));
   const hasKeys = !isFull && !hasSigner;
   const data = path("data");
-  const mirror = path("validator.mirror", defaultMirror());
+  const mirror = path("validator.mirror", toml.validator?.mirror ? "" : defaultMirror());
   if (hasKeys && isInside(mirror, data)) {
     throw new Error(`${file}: validator.mirror must be outside data, or it is restored with it`);
   }
@@ -173,7 +173,7 @@ function defaultMirror(): string {
   const { XDG_STATE_HOME: state = "" } = process.env;
   const states = [...(state.startsWith(sep) ? [state] : []), resolve(homedir(), ".local/state")];
   const mirrors = states.map((it) => resolve(it, "ordo/mirror"));
-  return mirrors.find(existsSync) ?? mirrors[0];
+  return mirrors.find((it) => unlessForbidden(() => isPresent(it))) ?? mirrors[0];
 }
 
 function readSeeds(file: string): KeyPair[] {

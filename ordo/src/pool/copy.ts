@@ -51,6 +51,9 @@ function decodeLine<T>(codec: Codec<T>, line: string): T | undefined {
 export type Scan = ReturnType<Copy["scan"]>;
 
 export class Copy {
+  /** Some of it read as zeros only because the disk failed, so it may be sound. */
+  hasFailedRead = false;
+
   private constructor(
     readonly path: string,
     private readonly file: number,
@@ -126,6 +129,7 @@ export class Copy {
       const half = length >> 1;
       if (length > PAGE_BYTES)
         return this.text(position, half) + this.text(position + half, length - half);
+      this.hasFailedRead = true;
     }
     return buffer.toString("latin1");
   }

@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { decode, encode, type Codec } from "../core/codec/scale.js";
-import { DiskFault, makeFolder, renameFile } from "../disk.js";
+import { DiskFault, isPresent, makeFolder, renameFile, setAside } from "../disk.js";
 import { report } from "../report.js";
 import { inSlices, type Steps } from "../steps.js";
 import {
@@ -40,7 +40,7 @@ const SAVE_EVERY_MILLIS = 20;
 export const STAMPS = "stamps";
 
 export function hasJournal(folder: string): boolean {
-  return FILES.some(({ name }) => fs.existsSync(join(folder, name)));
+  return FILES.some(({ name }) => isPresent(join(folder, name)));
 }
 
 type Place = Span & { copies: Copy[] };
@@ -93,14 +93,19 @@ export class Journal {
       throw new Error(`cannot lock ${folder}; is a node running? (${error.cause})`);
     });
     const journal = new Journal(folder, lock);
-    journal.trying(() => journal.load());
-    if (journal.needsRewrite) await journal.rewrite().catch((error) => journal.fail(error));
+    try {
+      await journal.load();
+      if (journal.needsRewrite) await journal.rewrite();
+    } catch (error) {
+      await journal.release();
+      journal.fail(error as Error);
+    }
     return journal;
   }
 
   /** Either file may be old, missing or damaged, so the records of both count, oldest first. */
-  private load(): void {
-    const present = FILES.filter(({ name }) => fs.existsSync(join(this.folder, name)));
+  private async load(): Promise<void> {
+    const present = FILES.filter(({ name }) => isPresent(join(this.folder, name)));
     this.copies = present.map(({ name, start }) => Copy.open(join(this.folder, name), start));
     const scans = this.copies.map((copy) => copy.scan());
     const records = scans
@@ -113,6 +118,13 @@ export class Journal {
       if (hasValue) this.place(key, { copies, at, length });
     }
     const isMadeUp = scans.some((one) => scans.every((other) => makesUpFor(one, other)));
+    const unread = this.copies.find((copy) => copy.hasFailedRead);
+    if (unread && !isMadeUp) {
+      throw new Error(
+        `the disk cannot read all of ${unread.path}, and no whole copy makes up for it. Nothing was ` +
+          `changed: try again. If it lasts, replace each file by what dd conv=noerror,sync reads of it`,
+      );
+    }
     // If records may be lacking it goes on as a new journal, so as to supersede no file that has them.
     const isSame = isMadeUp && scans[0].journalId === scans.at(1)?.journalId;
     this.lineage = { since: scans.at(0)?.since ?? 0, journalId: isSame ? scans[0].journalId : 0 };
@@ -122,6 +134,10 @@ export class Journal {
     this.needsRewrite = !second?.isWhole || !isDeepStrictEqual(first, second);
     if (!isMadeUp) this.keepSoundStamps(scans);
     this.reportFaults(scans, isMadeUp);
+    for (const { copy, isWhole } of scans) {
+      if (isWhole || (isMadeUp && !copy.hasFailedRead)) continue;
+      report(`${copy.path} as it was is now ${await setAside(copy.path)}, which may be deleted`);
+    }
   }
 
   /** R5.5: a power cut can tear the ends of both files, but that takes nothing from before a stamp. */
@@ -181,7 +197,8 @@ export class Journal {
       this.writeGathered();
     let entry: Entry | undefined;
     const damaged = place.copies.filter((copy) => !(entry ??= copy.read(key, place)));
-    if (!entry) throw new Error(`${key} is damaged in both files. Start the node again`);
+    if (!entry)
+      throw new Error(`${key} is damaged or unreadable in both files. Start the node again`);
     if (damaged.length > 0 && !this.needsRewrite) {
       this.reportDamage(damaged, false);
       this.needsRewrite = true;
@@ -216,6 +233,10 @@ export class Journal {
 
   async close(): Promise<void> {
     await this.flush();
+    await this.release();
+  }
+
+  private async release(): Promise<void> {
     for (const copy of this.copies) copy.close();
     await this.lock.close();
   }

@@ -4,12 +4,11 @@
  */
 
 import { randomBytes } from "node:crypto";
-import { existsSync } from "node:fs";
 import { dirname } from "node:path";
 import type { Hash } from "../core/codec/block.js";
 import { toHex } from "../core/codec/scale.js";
 import { blake2b } from "../core/crypto.js";
-import { makeFolder, removeFile } from "../disk.js";
+import { isPresent, makeFolder, removeFile, setAside } from "../disk.js";
 import type { Config } from "../node/config.js";
 import { report } from "../report.js";
 import { STAMPS } from "./journal.js";
@@ -45,10 +44,12 @@ export class KeeperList {
   readonly atStart: Keeper[];
   /** Of its own list, and of the others that it waits by. */
   readonly paths: string[];
-  /** The list cannot be read, and the data does not vouch for itself. */
+  /** The list is damaged, and the data does not vouch for itself. */
   readonly isUnreadable: boolean;
   /** R5.5: until this is unset, the data may lack something that a keeper has. */
   isRecalling: boolean;
+  private readonly isDamaged: boolean;
+  private readonly former: FormerList[];
   private stamp?: string;
   private readonly reliances = new Map<Hash, Keeper[]>();
   /** How many transactions rely on each. */
@@ -67,13 +68,12 @@ export class KeeperList {
     private readonly disk: Disk,
     private readonly owner: Owner,
     settings: Settings,
-    private readonly former: FormerList[],
   ) {
     const { name } = owner;
     const own = readList(path);
     const isUpToDate = !!own && isCurrent(own, disk);
-    if (isUpToDate) former.length = 0;
-    const lists = [...former, ...(own ? [{ ...own, path }] : [])];
+    this.former = isUpToDate ? [] : formerLists(path, owner);
+    const lists = [...this.former, ...(own ? [{ ...own, path }] : [])];
     const newer = lists.filter((list) => list.keepers.length > 0 && !isCurrent(list, disk));
     const named = (address: string) => ({ identity: UNKNOWN, address, mayBePrivate: true, name });
     this.name = name;
@@ -86,9 +86,8 @@ export class KeeperList {
     this.paths = [...new Set([path, ...newer.map((list) => list.path)])];
     this.isOutdated = !isUpToDate || own.name !== name || own.data !== owner.data;
 
-    const isDamaged = !own && existsSync(path);
-    if (isDamaged) report(`WARNING: the list ${path} is damaged, or cannot be read`);
-    this.isUnreadable = isDamaged && !disk.read(Stamps, STAMPS);
+    this.isDamaged = !own && isPresent(path);
+    this.isUnreadable = this.isDamaged && !disk.read(Stamps, STAMPS);
     this.isRecalling = this.isUnreadable || this.awaited.length > 0;
   }
 
@@ -97,7 +96,10 @@ export class KeeperList {
     const path = listPath(settings, genesis);
     const source = settings.keepers.length > 0 ? Buffer.from(settings.name) : secret;
     const owner = { name: toHex(blake2b(source).subarray(0, 16)), genesis, data: settings.data };
-    return new KeeperList(path, disk, owner, settings, await formerLists(path, owner));
+    const list = new KeeperList(path, disk, owner, settings);
+    if (list.isDamaged)
+      report(`WARNING: the list ${path} is damaged. It is kept as ${await setAside(path)}`);
+    return list;
   }
 
   /** With no keepers, for one whose record has closed. */

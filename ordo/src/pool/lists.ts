@@ -1,13 +1,13 @@
 /** The files that list a node's keepers (R5.4), and which of them may be its own (R5.5). */
 
-import { readFileSync, realpathSync } from "node:fs";
-import { readdir } from "node:fs/promises";
+import { realpathSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { Hash, Key } from "../core/codec/block.js";
 import { bool, encode, fixedHex, struct, text, tryDecode, vec } from "../core/codec/scale.js";
 import type { Decoded } from "../core/codec/scale.js";
 import { hashOf } from "../core/crypto.js";
-import { ifIntact, replaceFile, withChecksum } from "../disk.js";
+import { ifIntact, namesIn, readNowIfPresent, replaceFile } from "../disk.js";
+import { unlessForbidden, withChecksum } from "../disk.js";
 import type { Config } from "../node/config.js";
 import { hasJournal, STAMPS } from "./journal.js";
 import { NodeName, type Disk } from "./kept.js";
@@ -28,14 +28,11 @@ export function listPath({ mirror, data }: Pick<Config, "mirror" | "data">, gene
   return join(mirror, "keepers", hashOf(Buffer.from(`${FORMAT} ${genesis} ${data}`)));
 }
 
-/** Gives nothing if it is missing, damaged or cannot be read. */
+/** Gives nothing if it is missing or damaged. A failed read is thrown. */
 export function readList(path: string): List | undefined {
-  try {
-    const contents = ifIntact(FORMAT, readFileSync(path));
-    return contents && (tryDecode(Whole, contents) ?? tryDecode(Short, contents));
-  } catch {
-    return undefined;
-  }
+  const stored = readNowIfPresent(path);
+  const contents = stored && ifIntact(FORMAT, stored);
+  return contents && (tryDecode(Whole, contents) ?? tryDecode(Short, contents));
 }
 
 export function writeList(path: string, list: Required<List>): Promise<void> {
@@ -50,19 +47,29 @@ export function isCurrent({ stamp }: List, disk: Disk): boolean {
 /** A list that a node may have had under another path. */
 export type FormerList = List & { path: string; isSurelyOwn: boolean };
 
-export async function formerLists(
+/** Another node's folder may be on a disk that has failed, and that must not bar this node's start. */
+function stateOf(data: string, ownData: string): "gone" | "here" | "elsewhere" | "unreadable" {
+  try {
+    if (!hasJournal(join(data, "accepted"))) return "gone";
+    return realpathSync(data) === realpathSync(ownData) ? "here" : "elsewhere";
+  } catch {
+    return "unreadable";
+  }
+}
+
+export function formerLists(
   ownPath: string,
   node: Pick<Required<List>, "name" | "genesis" | "data">,
-): Promise<FormerList[]> {
+): FormerList[] {
   const folder = dirname(ownPath);
-  return (await readdir(folder).catch(() => [])).flatMap((file) => {
+  return namesIn(folder).flatMap((file) => {
     const path = join(folder, file);
-    const list = /^0x[0-9a-f]{64}$/.test(file) && path !== ownPath && readList(path);
+    const list =
+      /^0x[0-9a-f]{64}$/.test(file) && path !== ownPath && unlessForbidden(() => readList(path));
     if (!list || list.genesis !== node.genesis) return [];
     const hasName = list.name === node.name;
-    const isGone = !hasJournal(join(list.data!, "accepted"));
-    const isHere = !isGone && realpathSync(list.data!) === realpathSync(node.data);
-    const isSurelyOwn = isHere || (hasName && isGone);
-    return hasName || isGone || isHere ? { ...list, path, isSurelyOwn } : [];
+    const state = stateOf(list.data!, node.data);
+    const isSurelyOwn = state === "here" || (hasName && state === "gone");
+    return hasName || state !== "elsewhere" ? { ...list, path, isSurelyOwn } : [];
   });
 }

@@ -1,11 +1,10 @@
 /** Accepted transactions on their way from one client to another (R5.2). */
 
-import { existsSync } from "node:fs";
 import { open } from "node:fs/promises";
 import { Key, Transaction, type Hash } from "../core/codec/block.js";
 import { fromHex, toHex, tryDecode, vec } from "../core/codec/scale.js";
 import { hashOf } from "../core/crypto.js";
-import { ensurePlainFile, exportFile } from "../disk.js";
+import { ensurePlainFile, exportFile, isPresent } from "../disk.js";
 import { HEIR_OF, heirOf, NEVER, restored, save, SAVED, Saved, type Disk } from "./kept.js";
 import { ABOVE_ALL } from "../core/execution/priority.js";
 
@@ -36,7 +35,7 @@ function* namesOf(disk: Disk, keys: string[], identity?: Key): Generator<string>
 
 async function readNames(path: string) {
   const [keepers, owners] = [new Array<Key>(), new Map<Hash, string[]>()];
-  for await (const text of existsSync(path) ? (await open(path)).readLines() : []) {
+  for await (const text of isPresent(path) ? (await open(path)).readLines() : []) {
     const line = text.trim().toLowerCase();
     const [, id, ...names] = line.split(" ");
     if (KEEPER_LINE.test(line)) keepers.push(id);

@@ -4,10 +4,10 @@
  * and a crash can tear only the one being written.
  */
 
-import { existsSync, readFileSync } from "node:fs";
 import type { Key } from "../core/codec/block.js";
 import { bytes, EMPTY, encode, Reader } from "../core/codec/scale.js";
-import { ifIntact, overwriteFile, removeFile, replaceFile, withChecksum } from "../disk.js";
+import { ifIntact, isPresent, overwriteFile, readNowIfPresent } from "../disk.js";
+import { removeFile, replaceFile, withChecksum } from "../disk.js";
 import { SigningLog, type LogJson } from "../core/signing/log.js";
 
 const FORMAT = "ordo bundle 1";
@@ -40,8 +40,9 @@ export class Bundle {
   /** What each file holds. One that is missing or damaged holds nothing. */
   read(): Map<Key, SigningLog>[] {
     return this.files.map((file) => {
+      const contents = readNowIfPresent(file) ?? EMPTY;
       try {
-        return unbundled(readFileSync(file));
+        return unbundled(contents);
       } catch {
         return new Map();
       }
@@ -49,7 +50,7 @@ export class Bundle {
   }
 
   get exists(): boolean {
-    return this.files.every(existsSync);
+    return this.files.every(isPresent);
   }
 
   async create(contents: Buffer): Promise<void> {

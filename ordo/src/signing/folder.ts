@@ -37,7 +37,7 @@ function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
 
 /** What a mirror says against trusting its log, if anything (S10). */
 function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefined {
-  if (!mirror) return "is missing or unreadable";
+  if (!mirror) return "is missing or damaged";
   if (!mirror.log.trusted) return "is untrusted, or lacks a part";
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
   if (log.exceedsTerm(mirror.log.term)) return "shows an admission that the log does not";

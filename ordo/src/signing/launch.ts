@@ -8,7 +8,7 @@ import { existsSync, renameSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { hashOf } from "../core/crypto.js";
-import { createFile } from "../disk.js";
+import { createFile, isPresent } from "../disk.js";
 import type { Config } from "../node/config.js";
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
@@ -24,7 +24,7 @@ function claimsOf({ genesis, data, pairs }: Config): string[] {
 
 /** Why a statement that is there does not serve this start, if it does not. */
 function objection({ config, consensus, signing, time }: Node): string | undefined {
-  const used = claimsOf(config).find(existsSync);
+  const used = claimsOf(config).find(isPresent);
   if (used) return `${used} shows that the statement was used`;
   if (time.wall >= consensus.slots.start(0) + LAUNCH_MILLIS) return "slot 0 is long past";
   const signed = signing?.own.find((log) => !log.isBlank);
@@ -54,7 +54,7 @@ async function tryPort({ rpc }: Config): Promise<void> {
 /** It comes late in a start, so that one which fails leaves the statement for the next. */
 export async function launchIfStated(node: Node): Promise<void> {
   const { config, signing } = node;
-  if (!existsSync(`${config.genesis}.launch`)) return;
+  if (!isPresent(`${config.genesis}.launch`)) return;
   await tryPort(config);
   const reason = objection(node);
   if (reason) return report(`this start is not a launch: ${reason}`);

@@ -1,13 +1,14 @@
 /** A whole copy of each key's log, kept outside the data folder (S10). */
 
 import { randomBytes, randomInt } from "node:crypto";
-import { readdirSync, readFileSync, rmSync, statSync } from "node:fs";
+import { readdirSync, rmSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Hash, Key } from "../core/codec/block.js";
 import { EMPTY } from "../core/codec/scale.js";
 import { hashOf } from "../core/crypto.js";
-import { beginDraft, ifIntact, overwriteFile, renameFile, withChecksum } from "../disk.js";
+import { beginDraft, codeOf, ifIntact, overwriteFile, readNowIfPresent } from "../disk.js";
+import { renameFile, setAside, withChecksum } from "../disk.js";
 import { Bundle } from "./bundle.js";
 import { SigningLog, type LogJson } from "../core/signing/log.js";
 
@@ -78,13 +79,9 @@ export class Mirrors {
     return this.options.genesis;
   }
 
-  /** Empty if the file is missing or unreadable. */
+  /** Empty if the file is missing. A failed read is thrown, since it says nothing against the file. */
   bytes(key: Key): Buffer {
-    try {
-      return readFileSync(this.file(key));
-    } catch {
-      return EMPTY;
-    }
+    return readNowIfPresent(this.file(key)) ?? EMPTY;
   }
 
   private stored(key: Key): Stored | undefined {
@@ -92,7 +89,7 @@ export class Mirrors {
     return contents && (JSON.parse(contents.toString()) as Stored);
   }
 
-  /** Nothing if it is missing, unreadable or damaged. */
+  /** Nothing if it is missing or damaged. */
   read(key: Key): Mirror | undefined {
     const stored = this.stored(key);
     if (!stored) return undefined;
@@ -174,13 +171,14 @@ export class Mirrors {
       // Those of all keys exist by now, so one reading of each bundle serves them all.
       await Promise.resolve();
       const seen = this.bytes(key);
+      if (seen.length > 0 && !ifIntact(this.genesis + key, seen)) await setAside(this.file(key));
       const text = JSON.stringify(this.withAdded(log, { ...writing, isBundling }, isTidying));
       try {
         await overwriteFile(draft, withChecksum(this.genesis + key, Buffer.from(text)));
         // A process of version 0.2.0 deletes no drafts.
         if (seen.equals(this.bytes(key))) return await this.rename(draft, key, isBundling);
       } catch (error) {
-        if (((error as Error).cause as NodeJS.ErrnoException)?.code !== "ENOENT") throw error;
+        if (codeOf(error) !== "ENOENT") throw error;
       }
       await sleep(randomInt(2 ** Math.min(tries, 10)));
       this.readBundles.clear();
