@@ -112,11 +112,17 @@ export function readText(path: string): string {
 /** Parts are for what may not fit in memory. */
 type Contents = string | Buffer | Generator<string>;
 
+/** Each holds a file open, and a node writes the mirrors of all its keys at once. */
+export const MAX_SYNCING = 32;
+let syncing = 0;
+const waitingToSync: (() => void)[] = [];
+
 /**
- * Opens a file or a folder, writes the contents if there are any, and syncs it. Only the sync is
- * awaited: each wait costs a turn of the event loop, and under attack a turn is long.
+ * Opens a file or a folder, writes the contents if there are any, and syncs it. Mostly only the sync
+ * is awaited: each wait costs a turn of the event loop, and under attack a turn is long.
  */
 async function sync(path: string, flags: string, contents?: Contents) {
+  if (++syncing > MAX_SYNCING) await new Promise<void>((resolve) => waitingToSync.push(resolve));
   try {
     const file = openSync(path, flags, 0o600);
     try {
@@ -128,6 +134,9 @@ async function sync(path: string, flags: string, contents?: Contents) {
     }
   } catch (error) {
     throw writeFault(path, error);
+  } finally {
+    syncing--;
+    waitingToSync.shift()?.();
   }
 }
 

@@ -60,6 +60,8 @@ export const nodeOptions: string[] = [];
 export class TestNode {
   output = "";
   environment: NodeJS.ProcessEnv = {};
+  /** The most files that it may have open. */
+  openFiles?: number;
   private child?: ChildProcess;
   readonly config: string;
 
@@ -81,13 +83,11 @@ export class TestNode {
 
   start(...options: string[]): this {
     const env = { ...process.env, ...this.environment };
-    this.child = spawn(
-      process.execPath,
-      [...nodeOptions, MAIN, "run", "--config", this.config, ...options],
-      {
-        env,
-      },
-    );
+    const args = [...nodeOptions, MAIN, "run", "--config", this.config, ...options];
+    const limited = ["-c", `ulimit -n ${this.openFiles} && exec "$0" "$@"`, process.execPath];
+    this.child = this.openFiles
+      ? spawn("sh", [...limited, ...args], { env })
+      : spawn(process.execPath, args, { env });
     for (const stream of [this.child.stdout!, this.child.stderr!]) {
       stream.on("data", (chunk) => (this.output += chunk));
     }

@@ -69,3 +69,15 @@ test("an address that is in use is an error at the start", async (context) => {
   context.after(() => other.stop());
   await assert.rejects(other.listen(endpoint), /EADDRINUSE/);
 });
+
+test("a wire that listens on a host's name dials, and a dial that cannot begin fails alone", async (context) => {
+  const { endpoint } = await start(context);
+  const named = new Wire(identityOf(newIdentityKey()), () => {});
+  context.after(() => named.stop());
+  await named.listen({ host: "localhost", port: 0 });
+  const [error] = await once(named.dial(Promise.resolve({ ...endpoint, port: 2 ** 16 })), "error");
+  assert.match(error.message, /port/i);
+  const connection = named.dial(Promise.resolve(endpoint));
+  await once(connection, "secure");
+  connection.destroy();
+});

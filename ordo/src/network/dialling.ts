@@ -5,15 +5,13 @@ import { isIP } from "node:net";
 import { promisify } from "node:util";
 import { report } from "../report.js";
 import { isPrivate, parseAddress, type Contact } from "./addresses.js";
-import type { Connection } from "./wire/connection.js";
 import type { Endpoint } from "./wire/post.js";
-import type { Wire } from "./wire/wire.js";
 
 /** For one address, until it has been a peer again. */
 const MAX_REASONS = 8;
 
 /** Each dial of a name takes its next address, since the first may be down. */
-async function endpointOf(contact: Contact): Promise<Endpoint> {
+export async function endpointOf(contact: Contact): Promise<Endpoint> {
   const { host, port } = parseAddress(contact.address)!;
   if (isIP(host)) return { host, port };
   const usable = (await promisify(lookup)(host, { all: true }))
@@ -21,11 +19,6 @@ async function endpointOf(contact: Contact): Promise<Endpoint> {
     .sort((a, b) => a.family - b.family || a.address.localeCompare(b.address));
   if (usable.length === 0) throw new Error("it has only private addresses");
   return { host: usable[contact.dials++ % usable.length].address, port };
-}
-
-export function call(wire: Wire, contact: Contact, ownHost: string): Connection {
-  const isAny = ownHost === "0.0.0.0" || ownHost === "::";
-  return wire.dial(endpointOf(contact), isAny ? undefined : ownHost);
 }
 
 /** Only for the addresses that the node depends on, since anyone can tell it of others. */

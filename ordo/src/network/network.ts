@@ -66,8 +66,9 @@ export class Network {
   constructor(
     private readonly node: Node,
     identity: Identity,
+    maxCallers: number,
   ) {
-    const peers = (this.peers = new Peers(node, identity, () => this.status()));
+    const peers = (this.peers = new Peers(node, identity, () => this.status(), maxCallers));
     const transactions = new TransactionGossip(node, peers);
     this.sync = new Sync(node, peers.connected);
     const onNewVotes = (areDeciding: boolean) => (areDeciding ? this.relayNow() : this.relaySoon());

@@ -21,7 +21,7 @@ import {
   parseAddress,
 } from "./addresses.js";
 import { fairSample, sample, type Contact } from "./addresses.js";
-import { call, noteFailure } from "./dialling.js";
+import { endpointOf, noteFailure } from "./dialling.js";
 import { FEATURES, featuresIn, withFeatures } from "./features.js";
 import { HANDSHAKE_MILLIS } from "./handshake.js";
 import type { Identity } from "./identity.js";
@@ -108,6 +108,7 @@ export class Peers extends EventEmitter<Events> {
     private readonly node: Node,
     private readonly identity: Identity,
     readonly status: () => Message<"status">,
+    maxCallers?: number,
   ) {
     super();
     const { config } = node;
@@ -115,7 +116,7 @@ export class Peers extends EventEmitter<Events> {
     this.features = FEATURES.filter((feature) => feature !== "trees" || config.trees);
     // Each part of the protocol listens once, and Node takes more than ten for a leak.
     this.setMaxListeners(0);
-    this.wire = new Wire(identity, (caller) => this.open(caller));
+    this.wire = new Wire(identity, (caller) => this.open(caller), maxCallers);
     this.proveKeys();
     node.on("keys", (isWithinRun) => this.proveKeys(isWithinRun));
     for (const address of config.bootNodes) {
@@ -400,7 +401,7 @@ export class Peers extends EventEmitter<Events> {
     contact.isDialling = true;
     contact.seeksOther = seeksOther;
     contact.mayLeadElsewhere = false;
-    const socket = call(this.wire, contact, this.node.config.listen.host);
+    const socket = this.wire.dial(endpointOf(contact));
     const startMillis = (contact.dialledMillis = performance.now());
     socket.on("close", () => {
       contact.isDialling = false;

@@ -31,6 +31,7 @@ import { knownRound, marginAt, signOfFinality } from "../signing/skip.js";
 import type { Config } from "./config.js";
 import { Records } from "./records.js";
 import { Node } from "./node.js";
+import { ALL_PLACES, openFileLimit, placesWithin } from "./open-files.js";
 import { Time } from "./time.js";
 import { describe, report } from "../report.js";
 
@@ -113,6 +114,11 @@ export async function run(config: Config): Promise<void> {
   const stopSignal = whenToldToStop();
   // A validator must outlive whatever reads its log.
   for (const stream of [process.stdout, process.stderr]) stream.on("error", () => {});
+  const limit = openFileLimit();
+  const { callers, clients } = placesWithin(limit, config);
+  if (clients < ALL_PLACES.clients) {
+    report(`it may open only ${limit} files, so it takes at most ${clients} RPC connections`);
+  }
   const store = await openStore(config);
   const signing =
     config.pairs.length > 0
@@ -131,8 +137,8 @@ export async function run(config: Config): Promise<void> {
   if (isAtGenesis) node.once("finalized", () => endLaunch(config.genesis));
   else endLaunch(config.genesis);
   if (config.signer) node.pairing = new Pairing(node, identity);
-  const network = new Network(node, identity);
-  const rpc = new RpcServer(node);
+  const network = new Network(node, identity, callers);
+  const rpc = new RpcServer(node, clients);
   report(`${config.name} starts from ${describe(store.finalized)}, ${config.pairs.length} keys`);
   if (store.states.isArchive && !config.isArchive) {
     report(

@@ -7,11 +7,11 @@ import { CHECKS_AHEAD } from "../core/checks.js";
 import { DiskFault } from "../disk.js";
 import { Intake } from "../intake.js";
 import { originOf } from "../network/addresses.js";
+import { ALL_PLACES } from "../node/open-files.js";
 import { report } from "../report.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
 import type { Hash } from "../core/codec/block.js";
 
-const MAX_CONNECTIONS = 1024;
 /** Of one address, for sharing its time. */
 const REMEMBERED_CONNECTIONS = 16;
 const BUDGET_BYTES = 2 ** 27;
@@ -235,6 +235,8 @@ export class Clients {
   private uncheckedBytes = 0;
   private hasFailed = false;
 
+  constructor(private readonly maxConnections = ALL_PLACES.clients) {}
+
   add(socket: Socket): Client {
     const client = new Client(socket, this);
     const neighbour = [...this.all.values()].find(({ origin }) => origin === client.origin);
@@ -244,7 +246,7 @@ export class Clients {
       this.all.delete(client.intake);
       this.aheadBytes -= client.aheadBytes;
     });
-    if (this.all.size > MAX_CONNECTIONS) {
+    if (this.all.size > this.maxConnections) {
       this.all.delete(largestCrowd(this.all.values()).at(-1)!.intake.destroy());
     }
     return client;

@@ -75,11 +75,15 @@ function respond(client: Client, response: ServerResponse, answer = ""): void {
 }
 
 export class RpcServer {
-  private readonly clients = new Clients();
+  private readonly clients: Clients;
   private readonly open: Listener;
   private readonly operators: Listener;
 
-  constructor(private readonly node: Node) {
+  constructor(
+    private readonly node: Node,
+    maxConnections?: number,
+  ) {
+    this.clients = new Clients(maxConnections);
     const waits = new Waits(node);
     const common = handlersOf(node);
     const reserved = Object.entries(operatorMethods(node)).map(asHandler);

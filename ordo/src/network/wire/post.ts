@@ -17,7 +17,7 @@ export type Order =
   | { type: "listen"; endpoint: Endpoint }
   | { type: "stop" }
   | { type: "bar"; origin: string; millis: number }
-  | { type: "dial"; id: number; endpoint: Endpoint; localAddress?: string }
+  | { type: "dial"; id: number; endpoint: Endpoint }
   | { type: "stand"; id: number; standing: Standing }
   | { type: "taken"; id: number; bytes: number }
   | { type: "close"; id: number };

@@ -1,6 +1,6 @@
 /** The thread that has the peers' sockets. It knows of no message, and does what the node orders. */
 
-import { createConnection, createServer, type Socket } from "node:net";
+import { createConnection, createServer, isIP, type AddressInfo, type Socket } from "node:net";
 import { createSecureContext, type SecureContextOptions } from "node:tls";
 import { parentPort, workerData } from "node:worker_threads";
 import { largestCrowd } from "../../budget.js";
@@ -12,9 +12,12 @@ import { queueOf, Tunnel } from "./tunnel.js";
 
 /** The cheapest. Others can cost a hundred times as much, and a peer could choose them (N1). */
 const KEY_EXCHANGE = "X25519";
-const MAX_CALLERS = 256;
 
-const tls = { ...(workerData as SecureContextOptions), ecdhCurve: KEY_EXCHANGE };
+const { tls: identity, maxCallers } = workerData as {
+  tls: SecureContextOptions;
+  maxCallers: number;
+};
+const tls = { ...identity, ecdhCurve: KEY_EXCHANGE };
 const dialling = createSecureContext(tls);
 // Without a name for its sessions, it would refuse a caller that resumes one.
 const answering = createSecureContext({ ...tls, sessionIdContext: "ordo" });
@@ -43,9 +46,9 @@ function answer(socket: Socket): void {
   if (barred.has(origin)) return void socket.destroy();
   const tunnel = add(--lastCaller, socket);
   callers.set(lastCaller, { origin, socket });
-  if (callers.size > MAX_CALLERS) {
+  if (callers.size > maxCallers) {
     const open = [...callers.values()].filter(({ socket }) => !socket.destroyed);
-    if (open.length > MAX_CALLERS) {
+    if (open.length > maxCallers) {
       const crowd = GROUPINGS.reduceRight((rest, groupOf) => largestCrowd(rest, groupOf), open);
       crowd[0].socket.destroy();
     }
@@ -61,6 +64,22 @@ function listen(endpoint: Endpoint): void {
   server.listen(endpoint, () => post.note({ type: "listening" }));
 }
 
+/** A node that listens on one address also calls from it. The setting may be a name, so the socket is asked. */
+function sourceFor({ host }: Endpoint): string | undefined {
+  const { address = "::" } = (server.address() as AddressInfo | null) ?? {};
+  const isAny = address === "0.0.0.0" || address === "::";
+  return isAny || isIP(address) !== isIP(host) ? undefined : address;
+}
+
+function dial(id: number, endpoint: Endpoint): void {
+  try {
+    const localAddress = sourceFor(endpoint);
+    add(id, createConnection({ ...endpoint, localAddress, noDelay: true })).secure(dialling);
+  } catch (error) {
+    post.note({ type: "closed", id, failure: (error as Error).message });
+  }
+}
+
 function obey(order: Order): unknown {
   switch (order.type) {
     case "listen":
@@ -71,9 +90,7 @@ function obey(order: Order): unknown {
       barred.add(order.origin);
       return setTimeout(() => barred.delete(order.origin), order.millis);
     case "dial":
-      const { endpoint, localAddress } = order;
-      const socket = createConnection({ ...endpoint, localAddress, noDelay: true });
-      return add(order.id, socket).secure(dialling);
+      return dial(order.id, order.endpoint);
     case "stand":
       callers.delete(order.id);
       return tunnels.has(order.id) && (tunnels.get(order.id)!.standing = order.standing);

@@ -4,6 +4,7 @@
  */
 
 import type { Worker } from "node:worker_threads";
+import { ALL_PLACES } from "../../node/open-files.js";
 import { report } from "../../report.js";
 import { startWatched } from "../../watchdog.js";
 import type { Identity } from "../identity.js";
@@ -22,8 +23,12 @@ export class Wire {
   constructor(
     { tls }: Identity,
     private readonly answer: (caller: Connection) => void,
+    maxCallers = ALL_PLACES.callers,
   ) {
-    this.thread = startWatched("sockets", new URL("./thread.js", import.meta.url), tls);
+    this.thread = startWatched("sockets", new URL("./thread.js", import.meta.url), {
+      tls,
+      maxCallers,
+    });
     this.post = new Post(this.thread, queueMicrotask, this.hear.bind(this), (id, data) =>
       this.connections.get(id)?.push(data),
     );
@@ -49,10 +54,11 @@ export class Wire {
     this.post.note({ type: "bar", origin, millis });
   }
 
-  dial(found: Promise<Endpoint>, localAddress?: string): Connection {
+  dial(found: Promise<Endpoint>): Connection {
     const connection = this.add(++this.lastDial);
     found.then(
-      (endpoint) => this.post.note({ type: "dial", id: connection.id, endpoint, localAddress }),
+      (endpoint) =>
+        connection.destroyed || this.post.note({ type: "dial", id: connection.id, endpoint }),
       (error) => connection.destroy(error),
     );
     return connection;
