@@ -9,6 +9,7 @@ import { Slots } from "../src/core/consensus/slots.js";
 import { hashOf } from "../src/core/crypto.js";
 import type { Node } from "../src/node/node.js";
 import { Door } from "../src/pool/door.js";
+import { restored } from "../src/pool/kept.js";
 import type { Json } from "./process.js";
 import { setClock } from "./set-clock.js";
 import { Testnet } from "./testnet.js";
@@ -25,8 +26,8 @@ function start(context: TestContext) {
   const toy = newPool(32_768, new Map(), 100_000);
   const { accepted, consensus, node } = toy;
   const slots = (consensus.slots = new Slots(FAST as Params));
-  const now = () => slots.start(consensus.slot) + 500;
-  const door = new Door(Object.assign(node, { accepted, now }) as unknown as Node);
+  Object.assign(node.store, { params: { maxTransactions: 2000 } });
+  const door = new Door(Object.assign(node, { accepted }) as unknown as Node);
   const nonces: Record<string, number> = {};
   let senders = 0;
 
@@ -35,13 +36,18 @@ function start(context: TestContext) {
     if (door.refusal(transaction(text), address, queuedMillis)) return false;
     const isNew = !accepted.table.byHash.has(hashOf(transaction(text)));
     if (!toy.accept(text, address) && isNew)
-      door.noteTaken(accepted.table.byHash.get(hashOf(transaction(text)))!, address);
+      door.noteTaken(
+        accepted.table.byHash.get(hashOf(transaction(text)))!,
+        transaction(text),
+        address,
+      );
     return true;
   }
   const fresh = (length: number) => Array.from({ length }, () => `s${senders++} 0`);
   async function include(body: string[]): Promise<void> {
     for (const text of body) nonces[text.split(" ")[0]] = 1;
     consensus.slot++;
+    nonces.number = (nonces.number ?? 0) + 1;
     millis += slots.millis;
     await toy.move(nonces, [], body);
   }
@@ -51,6 +57,17 @@ function start(context: TestContext) {
     send,
     fresh,
     include,
+    /** So many blocks, each of so many that no client sent here, are finalized. */
+    async carry(blocks: number, count: number): Promise<void> {
+      for (let block = 0; block < blocks; block++) {
+        const body = fresh(count);
+        consensus.slot++;
+        millis += slots.millis;
+        nonces.number = (nonces.number ?? 0) + 1;
+        await toy.move(nonces, [], body);
+        await toy.finalize(nonces, body);
+      }
+    },
     /** Gives how many passed. */
     flood: (count: number, address?: string) =>
       fresh(count).filter((it) => send(it, address)).length,
@@ -59,45 +76,100 @@ function start(context: TestContext) {
   };
 }
 
-test("a flood is refused unvalidated at 6,144 and a surplus of 80, and is then held to 2,048 for 2U", async (context) => {
-  const { flood, validated, door, pool, include, finalize, wait } = start(context);
-  assert.deepEqual([flood(9000), validated.length], [6144 + 80, 6144 + 80]);
+/** `SOON` is 4 s here, and `LATE` 8 s. With no history, the pace is 2,048 a second. */
+const FIRST_BOUND = 8192;
+
+test("a flood is refused unvalidated once it would take SOON, and blocks above F count", async (context) => {
+  const { flood, validated, door, pool, include, finalize } = start(context);
+  assert.deepEqual([flood(9000), validated.length], [FIRST_BOUND, FIRST_BOUND]);
   const retryMillis = door.refusal(transaction("late 0"), "flood")!;
-  assert.ok(Number.isInteger(retryMillis) && retryMillis >= 500 && retryMillis <= 1000);
-  const body = [...pool.ready()].slice(0, 4000).map(String);
+  assert.ok(Number.isInteger(retryMillis) && retryMillis >= 500 && retryMillis <= 2000);
+  const body = [...pool.ready()].slice(0, 2000).map(String);
   await include(body);
   assert.equal(flood(1), 0, "a block that is not final is part of the backlog");
   await finalize(body);
-  assert.equal(flood(1), 0);
-  wait(2000);
-  assert.equal(flood(7000), 4000 - 80);
+  assert.equal(flood(7000), 3.5 * 2048 - (FIRST_BOUND - 2000), "the rest are a slot old");
 });
 
-test("a held address gets what the network carries in a slot, half a T and the delay", async (context) => {
-  const { flood, pool, submit, fresh, include, finalize, wait } = start(context);
-  for (let block = 0; block < 8; block++) {
-    const body = fresh(1500);
-    await include(body);
-    await finalize(body);
-  }
-  const others = fresh(8900);
-  submit(...others);
-  const taken = 100 + 16 + 100 / 4;
-  assert.equal(flood(200), taken);
-  await include(others.slice(0, 1500));
-  await finalize(others.slice(0, 1500));
-  assert.equal(flood(1), 0);
-  // They go with no block, so the pace stays at 3,000.
-  for (const text of others.slice(1500)) pool["drop"](pool.entry(hashOf(transaction(text)))!);
-  wait(1000);
-  assert.equal(flood(5000), 3750 - taken);
+test("the bound follows the pace, and shrinks with each block that passes one over", async (context) => {
+  const { flood, submit, carry } = start(context);
+  await carry(8, 1500);
+  submit("passed-over 0");
+  await carry(5, 1500);
+  assert.equal(flood(9000), 3 * 1500 - 1);
+  await carry(3, 1500);
+  assert.equal(flood(9000, "another"), 16);
+});
 
-  // The room of the next block is given out over 400 ms.
-  const body = [...pool.ready()].slice(0, 1500).map(String);
+test("what has waited for over 64 blocks gives the backlog no age", async (context) => {
+  const { flood, submit, fresh, carry } = start(context);
+  submit(...fresh(200));
+  await carry(64, 1);
+  const late = flood(9000);
+  await carry(1, 1);
+  assert.deepEqual([late, flood(9000)], [16, 3.5 * 2048 - 216]);
+});
+
+test("a little that is passed over closes nothing", async (context) => {
+  const { flood, submit, fresh, carry } = start(context);
+  submit(...fresh(25));
+  await carry(20, 1);
+  assert.equal(flood(9000), 2000 / 16 - 25);
+});
+
+test("heavy transactions count by their places, in the pool, in blocks and for their address", async (context) => {
+  const { send, fresh, pool, include, finalize } = start(context);
+  const passed = (address: string) =>
+    fresh(300).filter((it) => send(`${it} 0 0 40`, address)).length;
+  assert.deepEqual([passed("flood"), passed("till")], [Math.ceil(FIRST_BOUND / 40), 1]);
+  const body = [...pool.ready()].slice(0, 50).map(String);
   await include(body);
+  assert.equal(passed("flood"), 0);
   await finalize(body);
-  const passed = [0, 200, 200, 200].map((millis) => (wait(millis), flood(2000)));
-  assert.deepEqual(passed, [16, 750 - 16, 750, 0]);
+  assert.equal(passed("flood"), Math.ceil((3.5 * 2048) / 40) - 156);
+});
+
+test("once what expires has waited LATE, only light addresses pass, and only a little at each head", async (context) => {
+  const { send, submit, fresh, carry } = start(context);
+  const tills = () => fresh(300).filter((it) => send(it, it)).length;
+  submit(...fresh(200).map((it) => `${it} 0 4000`));
+  await carry(15, 1);
+  assert.equal(tills(), 300);
+  await carry(1, 1);
+  assert.equal(tills(), 2000 / 16);
+  await carry(1, 1);
+  assert.equal(tills(), 2000 / 16);
+});
+
+test("an era must outlast the ready places twice, and LATE and 8 blocks while the node is crowded", (context) => {
+  const { send, submit, fresh, node, wait, pool } = start(context);
+  const passes = (blocksLeft: number) => {
+    node.chain.eraOf = () => ({ period: blocksLeft + 1, phase: 0 });
+    return fresh(1).every((it) => send(it, it));
+  };
+  assert.ok(passes(0));
+  submit(...fresh(4000));
+  assert.deepEqual([3, 4].map(passes), [false, true]);
+  const more = fresh(5000);
+  submit(...more);
+  assert.deepEqual([23, 24].map(passes), [false, true]);
+  for (const text of more) pool["drop"](pool.entry(hashOf(transaction(text)))!);
+  wait(7999);
+  assert.ok(!passes(4));
+  wait(1);
+  assert.ok(passes(4));
+});
+
+test("a gap can be filled below a kept transaction that is not pooled", (context) => {
+  const { flood, send, accepted, pool } = start(context);
+  flood(9000);
+  accepted.table.insert(restored(transaction("gap 5")), { sender: "gap", nonce: 5 });
+  assert.deepEqual(
+    [pool.holdsFrom({ sender: "gap", nonce: 4 }), send("gap 6"), send("gap 4")],
+    [false, false, true],
+  );
+  accepted.table.remove(accepted.table.record({ sender: "gap", nonce: 5 })[0]!);
+  assert.ok(!send("gap 5"));
 });
 
 test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", async (context) => {
@@ -115,7 +187,7 @@ test("in a flood there still pass a repeat, a gap's filler, a rival, a higher ti
     ["gap 1001", "other 0"].filter((it) => send(it)),
     [],
   );
-  assert.equal(run("till", 1, 20).filter((it) => send(it, "till")).length, 16 + 1);
+  assert.equal(run("till", 1, 20).filter((it) => send(it, "till")).length, 15);
 });
 
 test("a tip must beat the median of the latest", (context) => {
@@ -132,42 +204,7 @@ test("an address keeps its own pace beside a backlog", async (context) => {
   await include(own);
   await finalize(own);
   submit(...fresh(9000));
-  assert.deepEqual([flood(400, "shop"), flood(400, "other")], [300, 16]);
-});
-
-test("an address whose payments outrank a flood is not refused for it, from its first on", (context) => {
-  const { flood, send, submit, fresh } = start(context);
-  submit(...fresh(9000).map((it) => `${it} 1`));
-  const passed = (address: string, tip: number) =>
-    fresh(500).filter((it) => send(`${it} ${tip}`, address)).length;
-  // Once it has the median tip, no other rule lets it pass.
-  assert.deepEqual([passed("bot", 1), flood(500, "miser"), passed("shop", 2)], [16, 16, 500]);
-});
-
-test("what comes back after a refusal may join the long queue, though its address is held", async (context) => {
-  const { flood, send, fresh, pool, include, finalize } = start(context);
-  flood(7000);
-  const refused = fresh(100).filter((it) => !send(it));
-  const body = [...pool.ready()].slice(0, 2000).map(String);
-  await include(body);
-  await finalize(body);
-  assert.deepEqual([flood(100), refused.filter((it) => send(it)).length], [0, 100]);
-});
-
-test("an address is released when one comes back and finds room, 2U after the long queue last refused it", async (context) => {
-  const { flood, send, fresh, door, pool, include, finalize, wait } = start(context);
-  flood(7000);
-  const body = [...pool.ready()].slice(0, 2000).map(String);
-  await include(body);
-  await finalize(body);
-  function isHeldAfterReturn(millis: number): boolean {
-    wait(millis);
-    const [text] = fresh(1);
-    assert.deepEqual([send(text), send(text)], [false, true]);
-    return door.isHeld("flood");
-  }
-  assert.deepEqual([1000, 499, 1].map(isHeldAfterReturn), [true, true, false]);
-  assert.equal(flood(100), 100);
+  assert.deepEqual([flood(500, "shop"), flood(500, "other")], [400, 16]);
 });
 
 test("a payment that was final long ago is not refused as busy", async (context) => {
@@ -175,7 +212,7 @@ test("a payment that was final long ago is not refused as busy", async (context)
   assert.ok(send("paid 0"));
   for (let block = 0; block < 40; block++) await include(block === 0 ? ["paid 0"] : []);
   await finalize(["paid 0"]);
-  assert.equal(flood(7000), 6144 + 80);
+  assert.equal(flood(9000), FIRST_BOUND);
   const refusals = ["paid 0", "paid 1"].map((it) => !!door.refusal(transaction(it), "flood"));
   assert.deepEqual(refusals, [false, true]);
 });
@@ -184,14 +221,25 @@ test("a node whose own queue is long refuses with no backlog, but not a light us
   const { fresh, send } = start(context);
   assert.equal(fresh(300).filter((it) => send(it, "flood", 1000)).length, 300);
   assert.equal(fresh(300).filter((it) => send(it, "shop", 5000)).length, 16);
-  const passed = [1000, 1001, 126, 125].map((millis, it) => send(`a${it} 0`, "flood", millis));
-  assert.deepEqual([passed, send("till 0", "till", 5000)], [[true, false, false, true], true]);
+  const passed = [1000, 1001, 126].map((millis, it) => send(`a${it} 0`, "flood", millis));
+  assert.deepEqual([passed, send("till 0", "till", 5000)], [[true, false, true], true]);
+});
+
+test("while it is crowded, a request is late after a quarter of T", async (context) => {
+  const { fresh, send, submit, include, finalize } = start(context);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(9000));
+  const passed = (millis: number) => fresh(100).filter((it) => send(it, "shop", millis)).length;
+  assert.deepEqual([passed(125), passed(126)], [100, 0]);
 });
 
 for (const isOn of [true, false]) {
-  test(`with refuse_when_busy = ${isOn}, a node takes ${isOn ? "6,224" : "all"} of 8,400`, async (context) => {
+  test(`with refuse_when_busy = ${isOn}, a node takes ${isOn ? "five blocks" : "all"} of 10,200`, async (context) => {
     // It is launched long before its first block.
-    const net = new Testnet(1, { slotMillis: 60_000, ageMillis: -600_000, users: 8400 });
+    const net = new Testnet(1, { slotMillis: 60_000, ageMillis: -600_000, users: 10_200 });
     context.after(() => net.close());
     const node = net.add([0], {}, isOn ? {} : { refuse_when_busy: false });
     mkdirSync(join(node.folder, "../genesis.bin.launch"));
@@ -205,7 +253,7 @@ for (const isOn of [true, false]) {
       const answers = await node.post(JSON.stringify(calls.splice(0, 1200)));
       errors.push(...answers.flatMap((it: Json) => it.error ?? []));
     }
-    assert.equal(errors.length, isOn ? 8400 - 6224 : 0);
+    assert.equal(errors.length, isOn ? 200 : 0);
     for (const { code, data } of errors) {
       assert.deepEqual([code, Object.keys(data)], [1016, ["reason", "retry_after_millis"]]);
     }

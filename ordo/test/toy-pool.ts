@@ -13,7 +13,7 @@ import { resultOf, type Subscriber } from "../src/rpc/session.js";
 import { watcher } from "../src/rpc/watches.js";
 import { finish, type Steps } from "../src/steps.js";
 
-/** A transaction is text: its sender, nonce, steps of tip and last block. A head is each sender's nonce. */
+/** A transaction is text: its sender, nonce, steps of tip, last block and places. A head is each sender's nonce. */
 export const transaction = (text: string) => Buffer.from(text);
 const head = (nonces: Record<string, number>) => ({ number: 0, ...nonces }) as unknown as Header;
 
@@ -56,6 +56,7 @@ export function newPool(
   const chain = {
     nonce: (at: Header, sender: string) => (nonce(at, "no nonces") ? undefined : nonce(at, sender)),
     foresee() {},
+    placesOf: (_: Header, bytes: Buffer) => Number(String(bytes).split(" ")[4]) || 1,
     program: (at: Header) => ({ id: `${nonce(at, "upgraded")} ${nonce(at, "no signatures")}` }),
     identify(_: Header, bytes: Buffer) {
       const [sender, own, tip = 0] = String(bytes).split(" ");

@@ -10,9 +10,15 @@ import { byteLength, EMPTY, encode, fromHex, toHex, tryDecode, u64 } from "../co
 import { contextAfter, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Draft, Rejected, TracedCall, Valid, Verdict } from "../core/execution/execution.js";
 import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
+import { placesOf } from "../core/execution/places.js";
 import { authors } from "../core/execution/schedule.js";
 import { programOf, type Substitute } from "../core/execution/substitutes.js";
-import { askToValidate, validationIn, type Answer } from "../core/execution/validation.js";
+import {
+  askToValidate,
+  validationIn,
+  type Answer,
+  type Asked,
+} from "../core/execution/validation.js";
 import { witnessing } from "../core/execution/witness.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
@@ -215,22 +221,26 @@ export class Chain {
     this.foreseen.set(transaction, {
       at,
       assumed,
-      outcome: this.askToValidate(at, transaction, assumed),
+      outcome: askToValidate(this.asking(at), transaction, assumed),
     });
   }
 
-  private askToValidate(at: Header, transaction: Transaction, assumed?: Assumption[]): Outcome {
+  private asking(at: Header): Asked {
     const context = this.contexts.obtain(at.hash, () => contextAfter(this.store.genesis, at));
     const [program, state] = [this.program(at), new Overlay(this.store.state(at))];
-    const asked = { program, state, context, fuel: this.store.params.admitFuel };
-    return askToValidate(asked, transaction, assumed);
+    return { program, state, context, fuel: this.store.params.admitFuel };
+  }
+
+  /** R5.1 */
+  placesOf(at: Header, transaction: Transaction): number {
+    return placesOf(this.asking(at), this.store.params, transaction);
   }
 
   validate(at: Header, transaction: Transaction): Answer {
     const early = this.foreseen.get(transaction);
     if (early) this.foreseen.delete(transaction);
     const holds = early?.at === at && early.assumed.every(({ isValid }) => isValid);
-    return validationIn(holds ? early.outcome : this.askToValidate(at, transaction));
+    return validationIn(holds ? early.outcome : askToValidate(this.asking(at), transaction));
   }
 
   /** Nothing if the program gives none. Its blocks are still valid, so the node must go on. */

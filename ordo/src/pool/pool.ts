@@ -26,6 +26,7 @@ import {
   type Priority,
 } from "../core/execution/priority.js";
 import { Fronts } from "./fronts.js";
+import { Queue } from "./queue.js";
 import { Selection } from "./selection.js";
 import { Weakest } from "./weakest.js";
 
@@ -47,6 +48,10 @@ export interface Entry {
   /** As it was when this came. A later `validate` may say otherwise (X7). */
   readonly priority: Priority;
   readonly lastBlock: number;
+  /** R5.1 */
+  readonly places: number;
+  /** The head's number when it last became ready. */
+  since: number;
   /** How many came to the pool before it. */
   readonly arrival: number;
   readonly pooledMillis: number;
@@ -94,6 +99,8 @@ export class Pool extends EventEmitter<{
   readonly entries = new Map<string, Entry>();
   readonly arrivals: Arrivals;
   readyCount = 0;
+  /** Those that are ready, and those of them that have a last block (R5.1). */
+  readonly queues = { ready: new Queue(), expiring: new Queue() };
   /** That of the record for this sender and nonce, pooled or not (R5). */
   leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
@@ -123,7 +130,7 @@ export class Pool extends EventEmitter<{
   constructor(
     private readonly chain: Pick<
       Chain,
-      "validate" | "validateAll" | "nonce" | "identify" | "foresee"
+      "validate" | "validateAll" | "nonce" | "identify" | "foresee" | "placesOf"
     >,
     private head: Header,
     private readonly capacity = CAPACITY,
@@ -213,11 +220,12 @@ export class Pool extends EventEmitter<{
     return (this.accounts.get(sender)?.run.at(-1)?.nonce ?? -1) >= nonce;
   }
 
-  /** Ascending. */
-  readyPriorities(): BigUint64Array {
-    return this.ofAllReady(({ priority }) => priority);
+  /** R5.1, whether or not it is pooled. */
+  placesOf(hash: Hash, transaction: Transaction): number {
+    return this.entry(hash)?.places ?? this.chain.placesOf(this.head, transaction);
   }
 
+  /** Ascending. */
   private ofAllReady(priorityOf: (entry: Entry) => Priority): BigUint64Array {
     const all = new BigUint64Array(this.readyCount);
     let count = 0;
@@ -326,6 +334,8 @@ export class Pool extends EventEmitter<{
       nonce,
       priority,
       lastBlock,
+      places: result.places ?? this.chain.placesOf(this.head, transaction),
+      since: 0,
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
@@ -414,7 +424,7 @@ export class Pool extends EventEmitter<{
     this.weight += weightOf(transaction);
     account.bytes += transaction.length;
     this.bytes += transaction.length;
-    if (entry.rank !== NOT_READY) this.readyCount++;
+    if (entry.rank !== NOT_READY) this.countReady(entry, 1);
     if (entry.priority >= REPORT_PRIORITY) this.reports.add(entry);
     const coevals = this.mortal.get(entry.lastBlock);
     if (coevals) coevals.add(entry);
@@ -432,11 +442,17 @@ export class Pool extends EventEmitter<{
     this.weight -= weightOf(transaction);
     account.bytes -= transaction.length;
     this.bytes -= transaction.length;
-    if (entry.rank !== NOT_READY) this.readyCount--;
+    if (entry.rank !== NOT_READY) this.countReady(entry, -1);
     if (entry.priority >= REPORT_PRIORITY) this.reports.delete(entry);
     const coevals = this.mortal.get(entry.lastBlock)!;
     if (coevals.delete(entry) && coevals.size === 0) this.mortal.delete(entry.lastBlock);
     this.noteChange(account);
+  }
+
+  private countReady(entry: Entry, change: 1 | -1): void {
+    this.readyCount += change;
+    this.queues.ready.count(entry, change);
+    if (entry.lastBlock < Infinity) this.queues.expiring.count(entry, change);
   }
 
   private noteChange(account: Account): void {
@@ -462,7 +478,8 @@ export class Pool extends EventEmitter<{
       const hasChanged = (rank === NOT_READY) !== (entry.rank === NOT_READY);
       entry.rank = rank;
       if (!hasChanged) continue;
-      this.readyCount += rank === NOT_READY ? -1 : 1;
+      if (rank !== NOT_READY) entry.since = this.head.number;
+      this.countReady(entry, rank === NOT_READY ? -1 : 1);
       this.emit("status", entry.hash, statusOf(entry), entry);
     }
     if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };

@@ -22,6 +22,8 @@ export class Table {
   readonly changed = new Set<Kept>();
   /** By an owner's name, and then the hash. */
   private readonly byOwner = new btree.default<string, Kept>();
+  /** Of the senders that it was asked for, so that a flood of refusals searches nothing. */
+  private readonly highestNonces = new Map<Key, number>();
   readonly marks = new MarkCounts();
   readonly rooms: Rooms;
 
@@ -34,6 +36,16 @@ export class Table {
 
   record({ sender, nonce }: Named): PaymentRecord {
     return this.bySender.get(sender)?.get(nonce) ?? [];
+  }
+
+  /** Whether that sender has a record with that nonce, or a later one. */
+  holdsFrom({ sender, nonce }: Named): boolean {
+    const records = this.bySender.get(sender);
+    if (!records) return false;
+    const highest =
+      this.highestNonces.get(sender) ?? [...records.keys()].reduce((a, b) => Math.max(a, b));
+    this.highestNonces.set(sender, highest);
+    return highest >= nonce;
   }
 
   /** In the order of their hashes. */
@@ -103,6 +115,7 @@ export class Table {
     record.splice(record.findLastIndex(({ order }) => order <= kept.order) + 1, 0, kept);
     this.bySender.set(sender, records.set(nonce, record));
     this.byHash.set(hash, kept);
+    if (nonce > (this.highestNonces.get(sender) ?? Infinity)) this.highestNonces.set(sender, nonce);
     this.marks.count(markOf(sender, nonce), 1);
     this.changed.add(kept);
     if (sender === hash) this.unnamed.add(kept);
@@ -118,6 +131,7 @@ export class Table {
     if (record.length === 0) records.delete(nonce);
     if (records.size === 0) this.bySender.delete(sender);
     this.byHash.delete(hash);
+    if (nonce === this.highestNonces.get(sender)) this.highestNonces.delete(sender);
     this.marks.count(markOf(sender, nonce), -1);
     this.changed.delete(kept);
     for (const rival of record) this.changed.add(rival);

@@ -71,7 +71,7 @@ const MAX_FORESEEN_BYTES = 2048;
 export function foresee(node: Node, attempt: Attempt, request: Buffer): void {
   if (!hasThreads() || request.length > MAX_FORESEEN_BYTES || !node.consensus.answersClients)
     return;
-  if (node.door?.isHeld(attempt.connection.origin)) return;
+  if (node.door?.hasRefused(attempt.connection.origin)) return;
   const param = SUBMISSION.exec(request.toString())?.[1];
   const transaction = param && tryDecode(Transaction, asBytes(param));
   if (!transaction) return;
@@ -100,7 +100,7 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
     throw new RpcError(taken.why, taken.reason);
   }
   const { hash, isNew } = taken;
-  if (isNew) door?.noteTaken(accepted.table.byHash.get(hash)!, origin);
+  if (isNew) door?.noteTaken(accepted.table.byHash.get(hash)!, transaction, origin);
   if (submitted.has(hash)) throw new RpcError("repeated", REPEATED);
   submitted.add(hash);
   if (submitted.size > REMEMBERED_TRANSACTIONS) submitted.delete(submitted.keys().next().value!);

@@ -10,7 +10,8 @@ import type { TracedCall, Valid } from "../core/execution/execution.js";
 import { HeadStart } from "../core/execution/head-start.js";
 import { Recordings } from "../core/execution/recordings.js";
 import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
-import { askToValidate, validationIn } from "../core/execution/validation.js";
+import { placesOf } from "../core/execution/places.js";
+import { askToValidate, validationIn, type Answer } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
 import { flawIn } from "../core/sandbox/module.js";
@@ -221,10 +222,11 @@ export class Jobs {
     };
     let lastMillis = performance.now();
     return bodyIn(transactions).map((transaction) => {
-      const answer =
+      const answer: Answer =
         transaction.length > MAX_TRANSACTION_BYTES
           ? { refused: "malformed" }
           : validationIn(askToValidate(asked, transaction));
+      if ("sender" in answer) answer.places = placesOf(asked, this.genesis.params!, transaction);
       return { answer, millis: -lastMillis + (lastMillis = performance.now()) };
     });
   }

@@ -20,7 +20,7 @@ function neverWritten(): never {
 }
 
 /** A `Compact` below 2^64. */
-const WideCompact: Codec<bigint> = {
+export const WideCompact: Codec<bigint> = {
   read(reader) {
     const first = reader.source[reader.source.length - reader.remaining];
     if ((first & 3) !== 3) return BigInt(reader.compact());

@@ -13,17 +13,18 @@ const Immortal = prefixed("\x00", struct(standing));
 const IMMORTAL_BYTES = 1 + 32 + 3 * 8;
 const Mortal = prefixed("\x00", struct({ ...standing, lastBlock: u64 }));
 
-export type Validation = Decoded<typeof Immortal> & { lastBlock?: number };
+export type Validation = Decoded<typeof Immortal> & {
+  lastBlock?: number;
+  /** R5.1, if the thread that validated it has worked that out too. */
+  places?: number;
+};
 export type Answer = Validation | { refused: string };
+
+export type Asked = { program: Program; state: Overlay; context: Buffer; fuel: number };
 
 /** Its writes are undone, so one overlay serves many. */
 export function askToValidate(
-  {
-    program,
-    state,
-    context,
-    fuel,
-  }: { program: Program; state: Overlay; context: Buffer; fuel: number },
+  { program, state, context, fuel }: Asked,
   transaction: Transaction,
   assumed?: Assumption[],
 ): Outcome {
