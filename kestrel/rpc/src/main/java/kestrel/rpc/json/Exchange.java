@@ -160,7 +160,14 @@ final class Exchange {
     }
     answered++;
     isRepeat = false;
-    reply.add(new Response.Part(Session.idOf(request), answer, started, hold, lateResult));
+    reply.add(
+        new Response.Part(
+            Session.idOf(request),
+            answer,
+            session.isSubmission(request),
+            started,
+            hold,
+            lateResult));
     started = null;
     hold = null;
     lateResult = null;
@@ -225,10 +232,10 @@ final class Exchange {
   private boolean answerNext(JsonNode requests) {
     JsonNode request = requests.get(answered);
     if (admitted.isEmpty() && reply.bytes() >= limits.answerBytes()) {
-      String why = reply.whyTooLarge();
+      RpcError error = reply.tooLarge(session.isSubmission(request));
       add(
           request,
-          Session.failure(Session.idOf(request), session.refuse(Refusal.ANSWER_SIZE, why)));
+          Session.failure(Session.idOf(request), session.refuse(Refusal.ANSWER_SIZE, error)));
     } else {
       if (admitted.isEmpty() && session.groupOf(request) instanceof Methods.Group group) {
         prepareGroup(requests, group);

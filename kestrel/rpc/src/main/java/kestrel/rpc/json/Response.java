@@ -20,12 +20,14 @@ final class Response {
 
   /**
    * @param answer with no bytes for a notification
+   * @param isSubmission whether no error may say that the call had no effect
    * @param started the subscription whose id the answer gives
    * @param lateResult takes the place of the answer's result, once the hold is over
    */
   record Part(
       JsonNode id,
       Outgoing answer,
+      boolean isSubmission,
       @Nullable Subscription started,
       @Nullable CompletableFuture<Optional<RpcError>> hold,
       @Nullable CompletableFuture<?> lateResult) {
@@ -105,8 +107,9 @@ final class Response {
     }
   }
 
-  String whyTooLarge() {
-    return "the batch's answer is too large: the limit is " + answerBytes + " bytes";
+  RpcError tooLarge(boolean isSubmission) {
+    String why = "the batch's answer is too large: the limit is " + answerBytes + " bytes";
+    return isSubmission ? RpcError.unanswered(why) : RpcError.invalidRequest(why);
   }
 
   private Outgoing joined() {
@@ -117,9 +120,7 @@ final class Response {
         // The length of a late result could not be counted when its call was made.
         boolean isTooLate = part.lateResult != null && answers.size() >= answerBytes;
         answers.writeBytes(
-            (isTooLate
-                    ? Session.failure(part.id, RpcError.invalidRequest(whyTooLarge()))
-                    : part.settled())
+            (isTooLate ? Session.failure(part.id, tooLarge(part.isSubmission)) : part.settled())
                 .toBytes());
       }
     }

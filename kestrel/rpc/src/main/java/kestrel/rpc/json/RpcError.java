@@ -36,6 +36,14 @@ public final class RpcError extends RuntimeException {
     return new RpcError(1016, "No room", why);
   }
 
+  /** For a submission, which may have run: now, or when it was sent before (R6.3). */
+  static RpcError unanswered(String why) {
+    return new RpcError(
+        4006,
+        "not confirmed",
+        why + "; it may have run, so send the same bytes again by themselves");
+  }
+
   static RpcError parse() {
     return new RpcError(-32700, "Parse error", null);
   }

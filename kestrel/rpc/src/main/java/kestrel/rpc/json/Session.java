@@ -119,6 +119,11 @@ final class Session {
     return name.isString() ? service.methods().groupOf(name.stringValue()) : null;
   }
 
+  /** Only submissions come in groups. */
+  boolean isSubmission(JsonNode request) {
+    return groupOf(request) != null;
+  }
+
   /** For calls of this session that follow each other, and whose methods have this group. */
   void prepare(Methods.Group group, List<AdmittedCall> calls) {
     List<Arguments> passed = new ArrayList<>(calls.size());
@@ -196,7 +201,8 @@ final class Session {
     JsonNode id = idOf(call.request());
     try {
       Outgoing answer = envelope(id, "result", resultOf(call, exchange));
-      if (answer.length() > service.limits().answerBytes()) {
+      // A submission has had its effect, and one transaction's events bound its answer.
+      if (answer.length() > service.limits().answerBytes() && !isSubmission(call.request())) {
         throw refuse(
             Refusal.ANSWER_SIZE,
             "the answer would pass " + service.limits().answerBytes() + " bytes");
@@ -309,8 +315,12 @@ final class Session {
   }
 
   RpcError refuse(Refusal refusal, String why) {
+    return refuse(refusal, RpcError.invalidRequest(why));
+  }
+
+  RpcError refuse(Refusal refusal, RpcError error) {
     service.count(refusal);
-    return RpcError.invalidRequest(why);
+    return error;
   }
 
   private RpcError noRoom(String why) {

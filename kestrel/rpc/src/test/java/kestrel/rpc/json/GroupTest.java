@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import kestrel.protocol.Shares;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,9 @@ import tools.jackson.databind.JsonNode;
  * A group's work may have effects, so it must hold only calls that are then run, in their order.
  */
 class GroupTest {
+  private static final String LONG = "x".repeat(RpcLimits.DEFAULT.answerBytes());
+
+  private final CompletableFuture<String> later = new CompletableFuture<>();
   private final List<String> happened = new ArrayList<>();
   private final Methods methods = new Methods();
 
@@ -28,6 +32,9 @@ class GroupTest {
           pay(arguments);
           return () -> {};
         });
+    methods.add("long", _ -> LONG);
+    methods.add("lateAndLong", _ -> later);
+    methods.add("finish", _ -> later.complete(LONG));
     methods.add("read", _ -> happened.add("read"));
     methods.addGroup(
         calls -> {
@@ -35,6 +42,8 @@ class GroupTest {
           calls.forEach(call -> call.prepare("prepared"));
         },
         "pay",
+        "long",
+        "lateAndLong",
         "watch");
   }
 
@@ -57,6 +66,21 @@ class GroupTest {
     JsonNode answers = send(CallRate.UNLIMITED, 1, "watch a", "watch b", "pay c");
     assertThat(happened).containsExactly("a+c", "a prepared", "c prepared");
     assertThat(answers.at("/1/error/code").intValue()).isEqualTo(1016);
+  }
+
+  @Test
+  void aLongAnswerToASubmissionIsGivenAndThoseBehindItAreToldToRepeat() {
+    JsonNode answers = send(CallRate.UNLIMITED, 9, "long a", "read x", "pay b");
+    assertThat(answers.get(0).has("result")).isTrue();
+    assertThat(answers.at("/1/error/code").intValue()).isEqualTo(-32600);
+    assertThat(answers.at("/2/error/code").intValue()).isEqualTo(4006);
+  }
+
+  @Test
+  void aSubmissionWhoseLateAnswerHasNoRoomIsToldToRepeat() {
+    JsonNode answers = send(CallRate.UNLIMITED, 9, "lateAndLong a", "lateAndLong b", "finish x");
+    assertThat(answers.get(0).has("result")).isTrue();
+    assertThat(answers.at("/1/error/code").intValue()).isEqualTo(4006);
   }
 
   private boolean pay(Arguments arguments) {
