@@ -1,8 +1,8 @@
 package kestrel.txpool;
 
 import java.util.HashSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import org.jspecify.annotations.Nullable;

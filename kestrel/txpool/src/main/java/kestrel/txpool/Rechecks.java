@@ -5,9 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import kestrel.protocol.Lineup;
 import kestrel.protocol.wire.Wants;
 
@@ -25,7 +24,8 @@ final class Rechecks {
   /** Passing over a sender's later ones costs far less than a check. */
   static final int LOOKS_PER_CHECK = 16;
 
-  private final Queue<PooledTransaction> suspects = new ConcurrentLinkedQueue<>();
+  /** Each is here once, and leaves with the pool. It guards itself. */
+  private final SequencedSet<PooledTransaction> suspects = new LinkedHashSet<>();
 
   // Each has first those whose turn is next.
   private final Lineup<PooledTransaction> reports = new Lineup<>();
@@ -40,11 +40,16 @@ final class Rechecks {
 
   void remove(PooledTransaction entry) {
     lineOf(entry).remove(entry.inRechecks);
+    synchronized (suspects) {
+      suspects.remove(entry);
+    }
   }
 
   /** Puts it first in line. */
   void suspect(PooledTransaction entry) {
-    suspects.add(entry);
+    synchronized (suspects) {
+      suspects.add(entry);
+    }
   }
 
   void suspectAllBefore(long step) {
@@ -59,11 +64,13 @@ final class Rechecks {
    */
   Set<PooledTransaction> due(long now, int routine) {
     Set<PooledTransaction> due = new LinkedHashSet<>();
-    while (due.size() < MOST_URGENT && suspects.poll() instanceof PooledTransaction suspect) {
-      if (suspect.isPooled()) {
-        due.add(suspect);
+    synchronized (suspects) {
+      while (due.size() < MOST_URGENT && !suspects.isEmpty()) {
+        due.add(suspects.removeFirst());
       }
     }
+    // A builder may suspect one that has just left.
+    due.removeIf(suspect -> !suspect.isPooled());
     due.addAll(takeTurns(reports, now, MOST_URGENT));
     due.addAll(takeTurns(others, now, routine));
     return due;
@@ -74,7 +81,7 @@ final class Rechecks {
     int looks = Math.min(line.size(), LOOKS_PER_CHECK * most);
     for (; looks > 0 && due.size() < most; looks--) {
       PooledTransaction next = requireNonNull(line.oldest());
-      remove(next);
+      line.remove(next.inRechecks);
       add(next);
       if (next.checkedAt < suspectBefore
           || (now - next.checkedAt >= HEADS_BETWEEN_CHECKS

@@ -89,7 +89,7 @@ public final class Selection implements Candidates {
   /** It takes the lock once, since each time it may have to queue behind every admission. */
   @Override
   public List<Transaction> nextBatch(int wanted) {
-    return pool.locked(() -> {
+    return pool.forBuilder(() -> {
       fronts.catchUp();
       if (latecomers == null) {
         beginPass();

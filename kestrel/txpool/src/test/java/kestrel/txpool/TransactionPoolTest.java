@@ -3,8 +3,10 @@ package kestrel.txpool;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import kestrel.protocol.block.Block;
 import org.junit.jupiter.api.Test;
@@ -12,6 +14,31 @@ import org.junit.jupiter.api.Test;
 class TransactionPoolTest extends PoolFixture {
   TransactionPoolTest() {
     super(new PoolLimits(8, 1 << 20, 4));
+  }
+
+  @Test
+  void anAuthorIsNotMadeToTellWallets() {
+    AtomicInteger tellings = new AtomicInteger();
+    pool.setFollower(
+        new PoolFollower() {
+          @Override
+          public void unlocked() {
+            tellings.incrementAndGet();
+          }
+        });
+    offer(sentBy(1, 0, 0));
+    assertThat(tellings.getAndSet(0)).isPositive();
+    assertThat(candidates()).hasSize(1);
+    assertThat(tellings).hasValue(0);
+  }
+
+  @Test
+  void aSuspectThatHasLeftThePoolIsLetGo() {
+    offer(sentBy(1, 0, 0), sentBy(1, 1, 0));
+    var second = new WeakReference<>(pool.known().get(sentBy(1, 1, 0).hash()).pooled());
+    pool.enact(chain.child(pool.head(), sentBy(1, 0, 0), sentBy(1, 1, 0)));
+    System.gc();
+    assertThat(second.get()).isNull();
   }
 
   @Test
