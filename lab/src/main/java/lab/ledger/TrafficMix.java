@@ -39,7 +39,12 @@ public final class TrafficMix {
   }
 
   /** A transaction before signing, and which user sends it. */
-  public record Order(int sender, Draft draft) {}
+  public record Order(int sender, Draft draft) {
+    public Order within(Era era) {
+      return new Order(
+          sender, new Draft(draft.genesis(), era, draft.nonce(), draft.tip(), draft.call()));
+    }
+  }
 
   private static final int NEW_ACCOUNT_PERCENT = 8;
   private static final int KEYS_PER_USER = 16;
@@ -105,6 +110,11 @@ public final class TrafficMix {
 
   public Call transfer() {
     return new Call.Transfer(recipient(), Amounts.MINIMUM_BALANCE + logUniform(1L << 36));
+  }
+
+  /** A batch of 2 to 128 transfers, as an exchange or a payroll sends. */
+  public Call payout() {
+    return new Call.Batch(Stream.generate(this::transfer).limit(1 + logUniform(128)).toList());
   }
 
   private Key recipient() {

@@ -9,10 +9,12 @@ import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.OperatorError;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Transaction;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.Call;
 import kestrel.wallet.Draft;
+import kestrel.wallet.Era;
 import lab.ledger.Accounts;
 import lab.ledger.Genesis;
 import lab.ledger.TrafficMix;
@@ -29,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 final class Sender {
   private static final int PICKS_PER_DRIFT = 200;
   private static final int REPLAY_UNITS = 5;
+  private static final long SIGNING_LEAD_MILLIS = 20;
   private static final long AMPLE_TIP = 1_000_000_000;
 
   private final Host host;
@@ -41,6 +44,7 @@ final class Sender {
   private final Weighted<Traffic.Op> ops = new Weighted<>();
   private final List<SigningKey> followed;
   private final IdleSenders idle;
+  private BlockId finalized;
 
   /** The users are split by stream, then by host, then by the lab's starts on that host. */
   Sender(Host host, Accounts users, Traffic stream, int start) {
@@ -63,6 +67,7 @@ final class Sender {
     this.hosts = share.of();
     this.random = site.plan().random("senders from " + first);
     this.users = users;
+    this.finalized = host.genesis().id();
     TrafficMix.Shape shape =
         new TrafficMix.Shape(
             first, senders, scenario.state().fillers(), stream.skew(), PICKS_PER_DRIFT);
@@ -104,9 +109,17 @@ final class Sender {
       throws InterruptedException {
     switch (stream.signing().kind()) {
       case PLAIN, TILL -> {
-        Transaction transaction = mix.sign(order);
+        Activities.sleepUntil(dueMillis - SIGNING_LEAD_MILLIS);
+        int eraBlocks = stream.signing().eraBlocks();
+        BlockId birth = latestFinalized();
+        TrafficMix.Order dated =
+            eraBlocks == 0 ? order : order.within(Era.mortal(birth, eraBlocks));
+        Transaction transaction = mix.sign(dated);
+        if (eraBlocks > 0) {
+          host.load().nonces().expires(transaction, birth.number() + eraBlocks - 1);
+        }
         Activities.sleepUntil(dueMillis);
-        send(order, transaction, dueMillis);
+        send(dated, transaction, dueMillis);
       }
       case STOCK -> {
         Activities.sleepUntil(dueMillis);
@@ -120,6 +133,17 @@ final class Sender {
     }
   }
 
+  /** The highest that any of its nodes has told of, even one that is down now. */
+  private BlockId latestFinalized() {
+    for (LiveNode node : nodes) {
+      if (node.watcher().finalized() instanceof BlockId block
+          && block.number() > finalized.number()) {
+        finalized = block;
+      }
+    }
+    return finalized;
+  }
+
   private TrafficMix.Order next() {
     TrafficMix.Order order = mix.next();
     Draft draft = order.draft();
@@ -127,6 +151,7 @@ final class Sender {
         switch (ops.draw(random)) {
           case MIX -> draft.call();
           case TRANSFER -> mix.transfer();
+          case PAYOUT -> mix.payout();
           case PUT -> put();
           case COMPUTE -> new Call.Compute(stream.loops(), 0, 0, 0, 200_000 + 40L * stream.loops());
           case FAILING ->

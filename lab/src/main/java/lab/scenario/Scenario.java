@@ -215,7 +215,7 @@ public record Scenario(
         regions.names().stream().collect(toMap(name -> name, regions::hosts)),
         in.each("groups", Group::read),
         in.each("links", Link::read),
-        in.each("streams", Traffic::read),
+        in.each("streams", (name, stream) -> Traffic.read(name, stream, in.has("steps"))),
         in.each("reads", Reads::read),
         in.each("steps", Step::read),
         Recording.read(in.section("record")),

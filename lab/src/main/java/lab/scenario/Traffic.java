@@ -37,10 +37,13 @@ public record Traffic(
     Signing signing,
     Noise noise) {
 
-  /** {@code MIX} is the lab's everyday mix, a quarter of which is not transfers. */
+  private static final Map<Op, Integer> EVERYDAY = Map.of(Op.MIX, 249, Op.PAYOUT, 1);
+
+  /** {@code MIX} is the lab's usual mix, a quarter of which is not transfers. */
   public enum Op {
     MIX,
     TRANSFER,
+    PAYOUT,
     PUT,
     COMPUTE,
     FAILING
@@ -57,6 +60,7 @@ public record Traffic(
    * @param signsAgain whether a bot replaces what it has waiting at each new price
    * @param backdates how many blocks behind the head a bot's transactions are born
    * @param addresses how many the bots share, each in a subnet of its own
+   * @param eraBlocks how long the payments of a plain wallet or a till last, or 0 for ever
    */
   public record Signing(
       Kind kind,
@@ -64,8 +68,13 @@ public record Traffic(
       double budget,
       boolean signsAgain,
       int backdates,
-      int addresses) {
-    /** {@code PLAIN} signs with no expiry. So does {@code TILL}, which waits for a receipt. */
+      int addresses,
+      int eraBlocks) {
+    private static final int USUAL_ERA = 64;
+    private static final int SHORTEST_ERA = 4;
+    private static final int LONGEST_ERA = 4_096;
+
+    /** {@code PLAIN} asks for no quote. Nor does {@code TILL}, which waits for a receipt. */
     public enum Kind {
       PLAIN,
       TILL,
@@ -77,7 +86,12 @@ public record Traffic(
       return kind == Kind.STOCK || kind == Kind.BOT;
     }
 
-    static Signing read(Section in) {
+    static Signing read(Section in, boolean hasSteps) {
+      // No wallet here signs again, and a step may cut a node off for longer than the usual era.
+      int era = in.count("era", hasSteps ? LONGEST_ERA : USUAL_ERA);
+      if (era != 0 && (Integer.bitCount(era) != 1 || era < SHORTEST_ERA || era > LONGEST_ERA)) {
+        throw in.wrong("era", "must be a power of two from 4 to 4096, or 0 for none");
+      }
       return new Signing(
           Kind.valueOf(
               in.choice("wallet", "plain", "till", "stock", "bot").toUpperCase(Locale.ROOT)),
@@ -85,7 +99,8 @@ public record Traffic(
           in.number("budget", Double.POSITIVE_INFINITY),
           in.flag("signs_again", false),
           in.count("backdates", 0),
-          in.count("addresses", 1));
+          in.count("addresses", 1),
+          era);
     }
   }
 
@@ -97,7 +112,7 @@ public record Traffic(
     }
   }
 
-  static Traffic read(String name, Section in) {
+  static Traffic read(String name, Section in, boolean hasSteps) {
     Section burst = in.section("burst");
     Section noise = in.section("noise");
     Section weights = in.section("ops");
@@ -106,10 +121,12 @@ public record Traffic(
       ops.put(
           op,
           weights.count(
-              op.name().toLowerCase(Locale.ROOT), op == Op.MIX && !in.has("ops") ? 1 : 0));
+              op.name().toLowerCase(Locale.ROOT),
+              in.has("ops") ? 0 : EVERYDAY.getOrDefault(op, 0)));
     }
     if (ops.values().stream().allMatch(weight -> weight == 0)) {
-      throw in.wrong("ops", "must give some weight to mix, transfer, put, compute or failing");
+      throw in.wrong(
+          "ops", "must give some weight to mix, transfer, payout, put, compute or failing");
     }
     Traffic stream =
         new Traffic(
@@ -133,7 +150,7 @@ public record Traffic(
             in.count("value_bytes", 1_024),
             in.count("loops", 10_000),
             (long) in.number("tip", 0),
-            Signing.read(in),
+            Signing.read(in, hasSteps),
             new Noise(
                 noise.number("invalid", 0),
                 noise.number("duplicate", 0),
