@@ -19,7 +19,8 @@ const PRUNED = 4002;
 const LEAST_BACKLOG = 2048;
 const BATCH = 100;
 const FLOODERS = 2 * BATCH;
-const MOST_BATCHES = 100;
+/** An idle node takes five blocks of 2,000. */
+const MOST_BATCHES = 110;
 const SINK = person("sink");
 
 const payerOf = (library: string, client: string) => person(`${library} through ${client}`);

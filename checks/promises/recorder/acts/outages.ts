@@ -25,7 +25,7 @@ import { busyUser, payment, submit } from "../traffic.js";
 
 const HOUR_MILLIS = 3_600_000;
 /** Over the backlog from which both clients say that the network is busy (spec/policy/pool.md). */
-const CROWD = 8192;
+const CROWD = 12_288;
 
 export const OUTAGES: Record<string, Act> = {
   "kill-one": withQuorum(async () => {
