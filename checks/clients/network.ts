@@ -94,7 +94,11 @@ export class Network {
     private readonly watch: SignatureWatch,
   ) {}
 
-  static async start(clients: Client[], pairs: [Hex, Hex][]): Promise<Network> {
+  static async start(
+    clients: Client[],
+    pairs: [Hex, Hex][],
+    rpcSettings: string[] = [],
+  ): Promise<Network> {
     const folder = temporaryFolder("tessera-checks-");
     const validators = clients.map((_, index) => person(`validator ${index}`));
     const clock = {
@@ -110,7 +114,7 @@ export class Network {
     const ports = clients.map(() => ({ peers: free++, rpc: free++, http: free++ }));
     const nodes = clients.map((client, index) => {
       const home = `${folder}/${client}-${index}`;
-      configure(home, validators[index], ports[index], ports.toSpliced(index, 1));
+      configure(home, validators[index], ports[index], ports.toSpliced(index, 1), rpcSettings);
       return new Node(client, home, ports[index].rpc);
     });
     const watch = new SignatureWatch(
@@ -140,7 +144,13 @@ export class Network {
   }
 }
 
-function configure(home: string, validator: Person, own: Ports, others: Ports[]): void {
+function configure(
+  home: string,
+  validator: Person,
+  own: Ports,
+  others: Ports[],
+  rpcSettings: string[],
+): void {
   const address = (port: number) => `"127.0.0.1:${port}"`;
   const lines = [
     `genesis = "../genesis.bin"`,
@@ -150,6 +160,7 @@ function configure(home: string, validator: Person, own: Ports, others: Ports[])
     `boot_nodes = [${others.map(({ peers }) => address(peers)).join(", ")}]`,
     `[rpc]`,
     `listen = ${address(own.rpc)}`,
+    ...rpcSettings,
     `[http]`,
     `listen = ${address(own.http)}`,
     `[validator]`,

@@ -134,7 +134,8 @@ test("stock wallets in a flood", { timeout: 600_000 }, async (t) => {
   const senders = [...NAMES, "watcher"].flatMap((name) => Object.values(sendersOf(name)));
   const funded = [...bots, ...senders].map(({ id }) => account(id, 10n ** 18n));
   const outbidders = bots.splice(0, 2 * OUTBID_BLOCKS);
-  const network = await Network.start(["kestrel"], funded);
+  // The flood must get in, as it can through other nodes, for a payment to be outbid and expire.
+  const network = await Network.start(["kestrel"], funded, ["refuse_when_busy = false"]);
   const [node] = network.nodes;
   try {
     await node.finalizedHash(2);
