@@ -197,7 +197,8 @@ class WaitLimitTest extends RecordsFixture {
     finalize(fill(BLOCK));
     assertThat(floodUntilRefused()).as("beside a block's worth that is four blocks old").isZero();
     finalize(fill(BLOCK));
-    assertThat(IntStream.range(0, 2 * BLOCK)).allMatch(_ -> submit(ofFlood(flooded++), FLOOD).isTaken());
+    assertThat(IntStream.range(0, 2 * BLOCK))
+        .allMatch(_ -> submit(ofFlood(flooded++), FLOOD).isTaken());
   }
 
   @Test

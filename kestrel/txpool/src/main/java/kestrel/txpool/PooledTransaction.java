@@ -38,6 +38,7 @@ public final class PooledTransaction {
   long checkedAt;
   boolean ready;
   long readySince;
+  boolean wasNextWhenReady;
   boolean isLocal;
 
   // These are set as it enters, so that no later step has to search for it.
@@ -86,6 +87,11 @@ public final class PooledTransaction {
   /** The head's number when it last became ready. */
   public long readySince() {
     return readySince;
+  }
+
+  /** If not, an earlier one may leave it unable to pay (X11). */
+  public boolean wasNextWhenReady() {
+    return wasNextWhenReady;
   }
 
   /** How many of its sender's nonces must be used before its own. */
