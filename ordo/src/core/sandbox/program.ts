@@ -1,5 +1,6 @@
 /** A compiled program, and the outcome of calling it (P8). */
 
+import { setFlagsFromString } from "node:v8";
 import { EMPTY } from "../codec/scale.js";
 import { Recent } from "../recent.js";
 import { digest } from "../trie/node.js";
@@ -9,6 +10,11 @@ import { Abort, Machine, type Call } from "./machine.js";
 import { Meter } from "./meter.js";
 import { Module } from "./module.js";
 import { CODE } from "./overlay.js";
+
+// Before version 12, V8 gives a huge function's every value a place of its own on the stack. Its hot
+// frames could then be far larger than P10 counts. See journal/bugs/fixed/hot-recursion-ends-ordo.md.
+if (parseInt(process.versions.v8) < 12)
+  setFlagsFromString("--no-turbo-use-mid-tier-regalloc-for-huge-functions");
 
 export interface Outcome {
   aborted: boolean;
