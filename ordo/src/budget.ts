@@ -59,3 +59,22 @@ export class Room {
     this.free -= weight;
   }
 }
+
+/** Lets so many tasks run at once. The others wait, in order. */
+export class Limit {
+  private tasks = 0;
+  private readonly waiting: (() => void)[] = [];
+
+  constructor(private readonly most: number) {}
+
+  /** With room, the task begins before this returns. */
+  async run<T>(task: () => Promise<T>): Promise<T> {
+    if (++this.tasks > this.most) await new Promise<void>((resolve) => this.waiting.push(resolve));
+    try {
+      return await task();
+    } finally {
+      this.tasks--;
+      this.waiting.shift()?.();
+    }
+  }
+}

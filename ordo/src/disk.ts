@@ -17,6 +17,7 @@ import {
 import { mkdir, readFile, rm } from "node:fs/promises";
 import { dirname } from "node:path";
 import { promisify } from "node:util";
+import { Limit } from "./budget.js";
 import { blake2b } from "./core/crypto.js";
 
 const CHECKSUM_BYTES = 8;
@@ -114,15 +115,17 @@ type Contents = string | Buffer | Generator<string>;
 
 /** Each holds a file open, and a node writes the mirrors of all its keys at once. */
 export const MAX_SYNCING = 32;
-let syncing = 0;
-const waitingToSync: (() => void)[] = [];
+const syncing = new Limit(MAX_SYNCING);
+
+function sync(path: string, flags: string, contents?: Contents): Promise<void> {
+  return syncing.run(() => syncNow(path, flags, contents));
+}
 
 /**
- * Opens a file or a folder, writes the contents if there are any, and syncs it. Mostly only the sync
- * is awaited: each wait costs a turn of the event loop, and under attack a turn is long.
+ * Opens a file or a folder, writes the contents if there are any, and syncs it. Only the sync is
+ * awaited: each wait costs a turn of the event loop, and under attack a turn is long.
  */
-async function sync(path: string, flags: string, contents?: Contents) {
-  if (++syncing > MAX_SYNCING) await new Promise<void>((resolve) => waitingToSync.push(resolve));
+async function syncNow(path: string, flags: string, contents?: Contents) {
   try {
     const file = openSync(path, flags, 0o600);
     try {
@@ -134,9 +137,6 @@ async function sync(path: string, flags: string, contents?: Contents) {
     }
   } catch (error) {
     throw writeFault(path, error);
-  } finally {
-    syncing--;
-    waitingToSync.shift()?.();
   }
 }
 

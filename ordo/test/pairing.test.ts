@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { authors } from "../src/core/execution/schedule.js";
@@ -60,6 +60,21 @@ test("a signer with another identity is told nothing", async (context) => {
   node.start();
   await until("it says why", () => node.output.includes("is not validator.signer_identity"));
   assert.deepEqual(signer.heard, []);
+});
+
+test("a signer is reached though its name takes longer than a handshake may", async (context) => {
+  const { signer, node } = await start(context, 300);
+  const config = readFileSync(node.config, "utf8");
+  const [, SLOW_HOST] = /signer = "(.*):/.exec(config) ?? [];
+  writeFileSync(node.config, config.replace(/signer = ".*:/, 'signer = "slow.test:'));
+  const NODE_OPTIONS = `--import ${new URL("./slow-name.js", import.meta.url)}`;
+  node.environment = { SLOW_HOST, NODE_OPTIONS };
+  node.start();
+  await until(
+    "it is heard, or gives up",
+    () => signer.heard[0] ?? node.output.includes("no signer"),
+  );
+  assert.equal(signer.heard[0]?.type, "progress", node.output);
 });
 
 /** Each SIGUSR2 then moves the timer on by just over 2T of a slot of ten minutes. */

@@ -3,6 +3,7 @@
 import { lookup } from "node:dns";
 import { isIP } from "node:net";
 import { promisify } from "node:util";
+import { Limit } from "../budget.js";
 import { report } from "../report.js";
 import { isPrivate, parseAddress, type Contact } from "./addresses.js";
 import type { Endpoint } from "./wire/post.js";
@@ -10,11 +11,14 @@ import type { Endpoint } from "./wire/post.js";
 /** For one address, until it has been a peer again. */
 const MAX_REASONS = 8;
 
+/** The system runs four at once, and names whose server is down must leave one for the signer's. */
+const lookups = new Limit(3);
+
 /** Each dial of a name takes its next address, since the first may be down. */
 export async function endpointOf(contact: Contact): Promise<Endpoint> {
   const { host, port } = parseAddress(contact.address)!;
   if (isIP(host)) return { host, port };
-  const usable = (await promisify(lookup)(host, { all: true }))
+  const usable = (await lookups.run(() => promisify(lookup)(host, { all: true })))
     .filter(({ address }) => contact.mayBePrivate || !isPrivate(address))
     .sort((a, b) => a.family - b.family || a.address.localeCompare(b.address));
   if (usable.length === 0) throw new Error("it has only private addresses");

@@ -1,5 +1,6 @@
 /** The connection to a signer (G1), and the signatures that are simply asked for (G9). */
 
+import { isIP } from "node:net";
 import { connect } from "node:tls";
 import { isDeepStrictEqual } from "node:util";
 import type { Key } from "../core/codec/block.js";
@@ -9,7 +10,7 @@ import type { Identity } from "../network/identity.js";
 import { inFrames, Link } from "../network/link.js";
 import { CLIENT, type Node } from "../node/node.js";
 import { report } from "../report.js";
-import { SHARES, type Share } from "../steps.js";
+import { attentiveMillis, SHARES, type Share } from "../steps.js";
 import { SignerMessage } from "./messages.js";
 
 /** No peer is offered this, so a node that gossip sends to its own signer is turned away there. */
@@ -28,6 +29,8 @@ export class SignerLine {
   private link?: Link;
   /** Nothing is sent on a connection before its Keys. */
   private hasKeys = false;
+  /** When its address was known. A slow name server is no silence of the signer's. */
+  private foundMillis = Infinity;
   private toldProgress?: object;
   private lastFailure?: string;
   private readonly asked = new Map<number, (signature: Buffer | null) => void>();
@@ -49,7 +52,8 @@ export class SignerLine {
       this.hasKeys ? 0 : HANDSHAKE_MILLIS,
     );
     if (!this.link) this.dial();
-    else if (this.link.silentMillis > limit) this.link.close("it fell silent");
+    else if (Math.min(this.link.silentMillis, attentiveMillis() - this.foundMillis) > limit)
+      this.link.close("it fell silent");
   }
 
   close(): void {
@@ -92,6 +96,8 @@ export class SignerLine {
       ALPNProtocols: [PROTOCOL],
     }).setNoDelay();
     const link = (this.link = new SignerLink(socket, this.take.bind(this), () => 1));
+    this.foundMillis = isIP(host) ? attentiveMillis() : Infinity;
+    socket.once("lookup", () => (this.foundMillis = attentiveMillis()));
     socket.on("secureConnect", () => {
       if (remoteIdentity(socket) !== identity) link.close("it is not validator.signer_identity");
     });
