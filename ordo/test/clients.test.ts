@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import type { Socket } from "node:net";
 import { PassThrough } from "node:stream";
 import { test, type TestContext } from "node:test";
+import { hashOf } from "../src/core/crypto.js";
 import { Clients } from "../src/rpc/clients.js";
+import { Submitted } from "../src/rpc/submitted.js";
 import { until } from "./testnet.js";
 
 const REQUEST_BYTES = 8;
@@ -91,4 +93,14 @@ test("it goes for the room for requests only if slow readers hold half of that",
   client.takeRequest(1, (function* () {})());
   assert.ok(!isKept());
   assert.ok(idle.isKept(), "one with no waiting request stays");
+});
+
+test("a connection remembers its last 4,096 transactions, in 8 bytes each", () => {
+  const submitted = new Submitted();
+  const hash = (index: number) => hashOf(Buffer.from(`${index}`));
+  for (let index = 0; index <= 4096; index++) submitted.add(hash(index));
+  submitted.delete(hash(2));
+  const known = [0, 1, 2, 3, 4096, 4097].filter((index) => submitted.has(hash(index)));
+  assert.deepEqual(known, [1, 3, 4096]);
+  assert.ok(submitted["marks"].every(Number.isSafeInteger));
 });

@@ -10,7 +10,6 @@ import { originOf } from "../network/addresses.js";
 import { ALL_PLACES } from "../node/open-files.js";
 import { report } from "../report.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
-import type { Hash } from "../core/codec/block.js";
 
 /** Of one address, for sharing its time. */
 const REMEMBERED_CONNECTIONS = 16;
@@ -26,8 +25,6 @@ const SUBSCRIPTION_BYTES = 2 ** 28;
 const JOB_BYTES = 1024;
 /** And what each piece of an unfinished request costs, though it be one byte. */
 const PIECE_BYTES = 256;
-/** And each transaction that a connection remembers (R2.2). */
-const HASH_BYTES = 128;
 const TURN_MILLIS = 1;
 /** Past this, nothing more is done for a client until it has read everything. */
 const MAX_UNREAD_BYTES = 2 ** 20;
@@ -65,8 +62,6 @@ export class Client {
   /** Of HTTP answers that wait behind an unread one, where the socket cannot count them. */
   queuedBytes = 0;
   waitingEvents = 0;
-  /** If it is a WebSocket's. */
-  submitted?: Set<Hash>;
   /** Set while it is behind with its reading. */
   readByMillis?: number;
   /** How much had been read when its last whole request came. */
@@ -109,8 +104,7 @@ export class Client {
   /** With an unfinished request, and the answers that it has not read. */
   get heldBytes(): number {
     const unfinishedBytes = this.intake.givenBytes - this.wholeBytes + PIECE_BYTES * this.pieces;
-    const keptBytes = this.keptBytes + HASH_BYTES * (this.submitted?.size ?? 0);
-    return this.socket.destroyed ? 0 : unfinishedBytes + keptBytes + this.unreadBytes;
+    return this.socket.destroyed ? 0 : unfinishedBytes + this.keptBytes + this.unreadBytes;
   }
 
   private get unreadBytes(): number {

@@ -2,19 +2,18 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { hasThreads } from "../core/checks.js";
-import { Transaction, type Hash, type Header } from "../core/codec/block.js";
+import { Transaction, type Header } from "../core/codec/block.js";
 import { toHex, tryDecode } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
+import type { Submitted } from "./submitted.js";
 import { Postponed, Suspended, type Waits } from "./waits.js";
 
 /** R3.1: a node whose head is this old may lack even an upgrade, so no refusal of its is sure. */
 const BEHIND_UNITS = 8;
 /** Only an upgrade could change these, so a short wait nearly always makes them sure. */
 const LASTING_REASONS = ["malformed", "fuel"];
-/** R2.2 */
-const REMEMBERED_TRANSACTIONS = 4096;
 
 /** R1 */
 const MAX_PENDING = 4096;
@@ -48,8 +47,8 @@ function requireRecalled(node: Node): void {
 /** A WebSocket, or one HTTP request. */
 export interface Connection {
   readonly origin: string;
-  /** What it has been told is accepted, or waits to be told, oldest first. */
-  readonly submitted: Set<Hash>;
+  /** What it has been told is accepted, or waits to be told. */
+  readonly submitted: Submitted;
 }
 
 /** One try at a call. */
@@ -103,7 +102,6 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
   if (isNew) door?.noteTaken(accepted.table.byHash.get(hash)!, origin);
   if (submitted.has(hash)) throw new RpcError("repeated", REPEATED);
   submitted.add(hash);
-  if (submitted.size > REMEMBERED_TRANSACTIONS) submitted.delete(submitted.keys().next().value!);
   const confirmed = seeking.confirm(hash, origin).then((isSafe) => {
     if (isSafe) return hash;
     submitted.delete(hash);

@@ -7,7 +7,6 @@ import { join } from "node:path";
 import type { Duplex } from "node:stream";
 import { WebSocketServer } from "ws";
 import { PrunedState } from "../chain/states.js";
-import type { Hash } from "../core/codec/block.js";
 import { byteLength } from "../core/codec/scale.js";
 import { DiskFault, replaceFile } from "../disk.js";
 import { formatAddress } from "../network/addresses.js";
@@ -24,6 +23,7 @@ import { foresee, submit, type Attempt } from "./payments.js";
 import { closeWith, Pipelines } from "./pipelines.js";
 import { Reply } from "./reply.js";
 import { resultOf, Session } from "./session.js";
+import { Submitted } from "./submitted.js";
 import { topics } from "./subscriptions.js";
 import { readPastOffers, Request } from "./upgrades.js";
 import { Lacking, Postponed, Suspended, Waits } from "./waits.js";
@@ -207,10 +207,7 @@ class Listener {
     this.sockets.handleUpgrade(request, stream, head, (socket) => {
       const client = this.clients.get(request.socket);
       if (!client) return socket.terminate();
-      const connection = {
-        origin: client.origin,
-        submitted: (client.submitted = new Set<Hash>()),
-      };
+      const connection = { origin: client.origin, submitted: new Submitted() };
       const session = new Session(socket, client);
       // Proxies close a quiet connection.
       const pinger = setInterval(() => socket.ping(), PING_MILLIS).unref();
@@ -260,7 +257,7 @@ class Listener {
       const { rawHeaders, url = "" } = request;
       bytes += EXCHANGE_BYTES + ITEM_BYTES * rawHeaders.length + byteLength([url, ...rawHeaders]);
       const send = (answer?: string) => respond(client, response, answer);
-      const connection = { origin: client.origin, submitted: new Set<Hash>() };
+      const connection = { origin: client.origin, submitted: new Submitted() };
       client.takeRequest(
         bytes,
         this.answering(chunks, send, {
