@@ -100,3 +100,21 @@ test("settings and seeds may have a byte order mark, CRLF, comments and any name
   write(file, 'genesis = "g"', 'data = "data"', 'validator.seed_file = "clés.txt"');
   assert.equal(readConfig(file).pairs.length, 2);
 });
+
+test("a path with .. names one place, by whichever link the settings are reached", () => {
+  const home = mkdtempSync(join(folder, "dots-"));
+  for (const made of ["real/settings", "etc"]) mkdirSync(join(home, made), { recursive: true });
+  symlinkSync("../real/settings", join(home, "etc/ordo"));
+  symlinkSync("real", join(home, "alias"));
+  writeFileSync(
+    join(home, "real/settings/node.toml"),
+    'genesis = "genesis.bin"\ndata = "../store"',
+  );
+  const dataBy = (way: string) => readConfig(join(home, way, "node.toml")).data;
+  assert.deepEqual(
+    ["real/settings", "etc/ordo", "alias/settings"].map(dataBy),
+    ["real/store", "real/store", "alias/store"].map((it) => join(home, it)),
+  );
+  mkdirSync(join(home, "etc/store"));
+  assert.throws(() => dataBy("etc/ordo"), /could be .*real.store or .*etc.store/);
+});

@@ -2,7 +2,7 @@
 
 import { lstatSync, readFileSync, readlinkSync, realpathSync, statSync } from "node:fs";
 import { homedir } from "node:os";
-import { basename, dirname, join, resolve, sep } from "node:path";
+import { basename, dirname, isAbsolute, join, resolve, sep } from "node:path";
 import { parse, TomlError } from "smol-toml";
 import { fromHex } from "../core/codec/scale.js";
 import { parseCheckpoint } from "../core/consensus/expiry.js";
@@ -50,6 +50,23 @@ function isInside(path: string, folder: string): boolean {
   return [String, followLinks].some((form) => (form(path) + sep).startsWith(form(folder) + sep));
 }
 
+/**
+ * As the system reads it: `..` leaves the folder that a link leads to. Earlier releases removed it
+ * as text. Lists and mirrors know a folder by its path, so that form stays if it leads to the same place.
+ */
+function resolveFrom(file: string, path: string): string {
+  const asText = resolve(dirname(file), path);
+  const whole = [process.cwd(), dirname(file), path].reduce((a, b) =>
+    isAbsolute(b) ? b : a + sep + b,
+  );
+  const step = (at: string, part: string) =>
+    part === ".." ? dirname(followLinks(at)) : join(at, part);
+  const meant = whole.split(sep).reduce(step, sep);
+  if (meant === asText || followLinks(meant) === followLinks(asText)) return asText;
+  if (!isPresent(asText)) return meant;
+  throw new Error(`${file}: ${path} could be ${meant} or ${asText}. Give the whole path`);
+}
+
 export function readConfig(file: string) {
   const toml = readToml(file);
   const unknown = Object.keys(toml.validator ?? {}).find((it) => !VALIDATOR_SETTINGS.includes(it));
@@ -70,7 +87,7 @@ export function readConfig(file: string) {
   function path(name: string, fallback = ""): string {
     const value = setting(name, fallback);
     if (!value) throw new Error(`${file}: ${name} is required`);
-    return resolve(dirname(file), value.replace(/^~(?=\/|$)/, homedir()));
+    return resolveFrom(file, value.replace(/^~(?=\/|$)/, homedir()));
   }
   function address(name: string, fallback: string) {
     const parsed = parseAddress(setting(name, fallback));
@@ -132,7 +149,7 @@ export function readConfig(file: string) {
     // then leaves all who lack the same list: set it only as a quorum's operators have agreed.
     // See journal/decisions/users/substitutes.md.
     substitutes: readSubstitutes(setting("substitutes", []), (code) =>
-      readFileSync(resolve(dirname(file), code)),
+      readFileSync(resolveFrom(file, code)),
     ),
     // Keeps every state, and gains no speed. Off, since states take many times the disk that blocks
     // do: set it for an indexer or an exchange. See journal/bugs/fixed/ordo-disk-grows-for-ever.md.
