@@ -16,8 +16,8 @@ import { member, nodeOptions, Testnet, until, type TestNode } from "./testnet.js
 import { vec } from "#generators/vector.js";
 import { item } from "#generators/wallet.js";
 
-// These nodes have little load and short lives, and V8's optimizer would take a quarter of their time.
-nodeOptions.push("--no-opt", "--heap-growing-percent=200");
+// As packaging/ordo has it.
+nodeOptions.push("--heap-growing-percent=200");
 
 const stored = (node: TestNode, name: string) => node.call("state_getStorage", toHex(item(name)));
 
