@@ -11,3 +11,5 @@
 **Test.** "while finality lags, a late author sheds intake…", in Ordo's `wants.test.ts`.
 
 **Cost.** None.
+
+**The kind.** A mistake in what Ordo wants from its peers, or in choosing whom to dial, now ends that one task, with one warning. A fault of the disk there, and any mistake in consensus or the store, still ends the node. The test is the first of `chores.test.ts`.

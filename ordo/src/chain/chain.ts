@@ -148,14 +148,15 @@ export class Chain {
   async compileAhead(at: Header): Promise<void> {
     const next = this.store.state(at).find(NEXT_CODE)?.heldValue;
     if (!next || next === this.compiledAhead) return;
-    this.compiledAhead = next;
     const [compiling, base] = [this.validating.at(-1)!, this.executing.baseOf(at)];
     const compiled = await compiling.run(at, "compileNext", base);
-    if (!compiled) return;
-    Program.of(this.store.state(at).get(NEXT_CODE)!).adopt(compiled);
-    for (const thread of [this.executing, ...this.validating.slice(0, -1)]) {
-      await thread.run(at, "adoptNext", base, compiled);
+    if (compiled) {
+      Program.of(this.store.state(at).get(NEXT_CODE)!).adopt(compiled);
+      for (const thread of [this.executing, ...this.validating.slice(0, -1)])
+        await thread.run(at, "adoptNext", base, compiled);
     }
+    // Only now, since that state may have been dropped meanwhile.
+    this.compiledAhead = next;
   }
 
   /** Gives each one's answer, and the time that it took. */

@@ -21,6 +21,7 @@ import {
   parseAddress,
 } from "./addresses.js";
 import { fairSample, sample, type Contact } from "./addresses.js";
+import { asChore } from "./chores.js";
 import { endpointOf, noteFailure } from "./dialling.js";
 import { FEATURES, featuresIn, withFeatures } from "./features.js";
 import { HANDSHAKE_MILLIS } from "./handshake.js";
@@ -129,8 +130,14 @@ export class Peers extends EventEmitter<Events> {
     }
     if (config.discovery) this.rememberPeers();
     this.on("slot", () => this.ledgers.forEach((ledger) => ledger.renew()));
-    this.on("unit", () => this.onUnit());
-    this.on("lap", () => this.maintain());
+    this.on(
+      "unit",
+      asChore("looking for other peers", () => this.onUnit()),
+    );
+    this.on(
+      "lap",
+      asChore("keeping peers", () => this.maintain()),
+    );
     this.on("lap", () => this.proveAgain());
     this.on("getPeers", (peer) => this.sendPeers(peer));
     node.on("finalized", (headers) => this.noteChanges(headers));
@@ -456,7 +463,7 @@ export class Peers extends EventEmitter<Events> {
       this.barred.add(peer.origin);
       // A pinned peer may share that address, and only its handshake would show it.
       if (config.pinned.length === 0) this.wire.bar(peer.origin, BARRED_MILLIS);
-      setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
+      setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS).unref();
     });
     const listening = config.discovery
       ? formatAddress(socket.localAddress!, config.listen.port)
@@ -517,7 +524,9 @@ export class Peers extends EventEmitter<Events> {
 
   private takeHello(peer: Peer, hello: Message<"hello">): void {
     const { genesisHash, client, address, proofs } = hello;
-    ensure(genesisHash === this.node.store.genesis.hash, "it follows another genesis");
+    // That is an honest mistake, for which no other node at its address should be barred.
+    if (genesisHash !== this.node.store.genesis.hash)
+      return peer.close("it follows another genesis");
     const unchecked = new Map(proofs.map(({ key, signature }) => [key, signature]));
     peer.greeting = {
       address: address.toString(),

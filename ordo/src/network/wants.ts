@@ -6,6 +6,7 @@ import type { Node } from "../node/node.js";
 import { higher, lower, REPORT_PRIORITY } from "../core/execution/priority.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
+import { asChore } from "./chores.js";
 import { EVERYONE, toBitmap } from "./members.js";
 import { ALL } from "./parents.js";
 import type { Peer } from "./peer.js";
@@ -35,10 +36,12 @@ export class Wants {
     private readonly node: Node,
     private readonly peers: Peers,
   ) {
-    peers.on("joined", this.tell.bind(this));
-    peers.on("placed", this.tell.bind(this));
-    peers.on("turn", this.tell.bind(this));
-    peers.on("unit", () => this.onUnit());
+    const tell = asChore("telling a peer what to send", (peer: Peer) => this.tell(peer));
+    for (const event of ["joined", "placed", "turn"] as const) peers.on(event, tell);
+    peers.on(
+      "unit",
+      asChore("choosing what to want", () => this.onUnit()),
+    );
   }
 
   onUnit(): void {

@@ -5,6 +5,8 @@ import { shortId, type Hash, type Header, type Transaction } from "../core/codec
 import type { Priority } from "../core/execution/priority.js";
 import type { Answer } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
+import { SIGNATURE_BYTES } from "../core/crypto.js";
+import { ECDSA } from "../core/execution/names.js";
 import { FairQueue, SHARES } from "../steps.js";
 
 /** Another thread validates them, a batch at a time. With two, it need not wait for this one. */
@@ -29,9 +31,10 @@ export const isSmall = ({ length }: { length: number }) => length <= 512;
  * Only `validate` knows a priority, and a flood can outrun it. This reads where today's program
  * keeps the tip. It decides only which queue to wait in.
  */
-function likelyTip(transaction: Transaction): number {
+export function likelyTip(transaction: Transaction): number {
   const lengthAt = (at: number) => [1, 2, 4, 5 + (transaction[at] >> 2)][transaction[at] & 3];
-  const era = lengthAt(0) + 99;
+  const scheme = lengthAt(0) + 34;
+  const era = scheme + 1 + SIGNATURE_BYTES[transaction[scheme] === ECDSA ? "ecdsa" : "ed25519"];
   const nonce = era + (transaction[era] === 0 ? 1 : 2);
   const tip = nonce + lengthAt(nonce);
   const end = Math.min(tip + lengthAt(tip), transaction.length);

@@ -10,7 +10,7 @@ export type Name = Decoded<typeof Name>;
 export const Name = prefixed("\x00", struct({ sender: Key, nonce: u64, tip: Priority }));
 
 const SIGNED_BY_KEY = Buffer.of(0x84, 0);
-const ECDSA = 2;
+export const ECDSA = 2;
 const [MIN_PERIOD, MAX_PERIOD] = [4, 4096];
 
 export type Era = { period: number; phase: number };
