@@ -53,7 +53,7 @@
 
   <properties>
     <!-- The version of every module, and the one that the node reports. -->
-    <revision>0.3.0</revision>
+    <revision>0.4.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A fixed date, so that the same sources give the same jars. -->

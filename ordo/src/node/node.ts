@@ -38,7 +38,7 @@ import { Reports } from "./reports.js";
 import { Saying } from "./saying.js";
 import { describe, report } from "../report.js";
 
-export const CLIENT = { name: "ordo", version: "0.3.0" };
+export const CLIENT = { name: "ordo", version: "0.4.0" };
 
 /** So that the end of a wait, or a jump of the wall clock, is soon noticed: in T/10, within these. */
 const [SHORT_REST_MILLIS, LONG_REST_MILLIS] = [50, 100];
