@@ -79,6 +79,11 @@ export class Chain {
     return this.blocks.get(hash);
   }
 
+  /** When a recorded client first sent this transaction, if one did. */
+  firstSent(transaction: Hex): number | undefined {
+    return this.submissions.get(transaction);
+  }
+
   slotStart(slot: number): number {
     return this.genesis.genesisMillis + slot * this.genesis.slotMillis;
   }

@@ -12,7 +12,7 @@ import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { gzipSync } from "node:zlib";
 import { launcher } from "../clients/repository.js";
-import { execute, needsExecutions } from "./executions.js";
+import { execute } from "./executions.js";
 import { checkRecord } from "./report.js";
 import { Story } from "./stories/story.js";
 
@@ -58,7 +58,6 @@ test("where a bug was planted, both clients execute the blocks afresh", async ()
   const story = new Story();
   const { hash } = story.diverge();
   story.lines.execution = [];
-  assert.ok(needsExecutions(story.record));
 
   story.lines.execution = await execute(story.record);
   const rejections = story.lines.execution.filter(({ result }) => result.verdict === "rejected");
@@ -71,4 +70,13 @@ test("where a bug was planted, both clients execute the blocks afresh", async ()
   );
   const { checks } = checkRecord(story.record);
   assert.equal(checks.find(({ name }) => name === "same-execution")!.verdict, "held");
+});
+
+test("with no bug planted they execute blocks too, and their results are compared", async () => {
+  const { record, lines } = new Story();
+  lines.execution = await execute(record);
+  const { verdict, evidence } = checkRecord(record).checks.find(
+    ({ name }) => name === "same-execution",
+  )!;
+  assert.deepEqual([verdict, evidence], ["held", lines.block.length]);
 });

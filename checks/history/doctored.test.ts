@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import type { OpenBug } from "./findings.js";
+import { History } from "./history.js";
 import { Code, type LineTypes } from "./record.js";
 import { readPage } from "./ledger/events.js";
 import { Key } from "./ledger/state.js";
-import { checkOnThreads, checkRecord, CHECKS, describeReport } from "./report.js";
+import { checkOnWorkers, checkRecord, CHECKS, describeReport, reportOn } from "./report.js";
 import { Cursor, hex, type Hex, unhex } from "./scale.js";
 import { justify, reseal, type StoryBlock, transactionHash, vote } from "./stories/blocks.js";
 import {
@@ -21,6 +23,7 @@ import {
   slashing,
   spare,
   stranded,
+  strandedBehindGap,
   validators,
 } from "./stories/chains.js";
 import {
@@ -141,6 +144,37 @@ function startTwin({ record: { manifest }, lines }: Story, t: number): void {
   lines.start.push({ node: "twin", t });
 }
 
+/** A standby starts with an empty folder while the old process is frozen. No stall or cut overlaps them. */
+function failOver(story: Story): void {
+  pause(story, { t: time(LAST - 3), until: time(LAST - 1) });
+  startTwin(story, time(LAST - 2));
+}
+
+/** The key of ordo-3 seals one of its slots again. */
+function sealTwice(story: Story): void {
+  const own = main.findLast((block) => block?.author === voters[3])!;
+  story.publish(reseal(own, { transactions: [] }));
+}
+
+/** Nothing is cut, and every block is full of the payments of recorded clients. */
+function crowd(story: Story): void {
+  const { lines } = story;
+  story.limits = { blockFuel: 1 };
+  lines.partition.splice(0);
+  for (const { number, transactions } of main.slice(FORK_POINT + 1, HEALED)) {
+    const receipt = { node: "kestrel-1", sent: time(number - 1), t: time(number, 500) };
+    for (const hash of transactions.map(transactionHash)) {
+      lines.transaction.push({ ...receipt, hash, outcome: "lost" });
+    }
+  }
+}
+
+/** The signer of kestrel-0 was killed, and its log is as kestrel-0's would have been. */
+function readSignersLog(story: Story): void {
+  pairUp(story, "kestrel-0");
+  story.lines.signing_history[0].of_signer = true;
+}
+
 function voteTwice({ lines }: Story, number: number): void {
   lines.vote.push({ t: time(number), vote: vote(voters[3], 0, main[8], positionOf(number)) });
 }
@@ -180,6 +214,18 @@ function expire(story: Story, node = "kestrel-0"): void {
 function acceptAndLose(story: Story, ...lost: string[]): void {
   accept(story, { transaction: spare[1] });
   story.lines.start.at(-1)!.lost = lost;
+}
+
+/** kestrel-0 gives out the nonce of what it had accepted, having lost these parts. */
+function forgetNonce(story: Story, ...lost: string[]): void {
+  accept(story, { sent: time(FORK_POINT) });
+  story.lines.start.findLast(({ node }) => node === "kestrel-0")!.lost = lost;
+  giveNextNonce(story, 0);
+}
+
+function loseCopies({ lines }: Story, node: string, t: number): void {
+  lines.exit.push({ node, t, cause: "kill" });
+  lines.start.push({ node, t: t + 1, lost: ["accepted"] });
 }
 
 /** This node answers 4005 for the next nonce of an account that has sent nothing. */
@@ -282,6 +328,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
   },
   "no-double-block": {
     "an author seals twice": (story) => story.publish(reseal(main[9], { transactions: [] })),
+    "a frozen process and its standby both seal": (story) => {
+      failOver(story);
+      sealTwice(story);
+    },
     "two blocks differ only in an echo": (story) => story.publish(reseal(main[9], { echo: ECHO })),
   },
   "no-double-vote": {
@@ -295,6 +345,19 @@ const LIES: Record<string, Record<string, Doctor>> = {
       startTwin(story, time(-5));
       story.lines.exit.push({ node: "twin", t: time(FORK_POINT), cause: "stop" });
       voteTwice(story, 9);
+    },
+    "a frozen process and its standby both vote": (story) => {
+      failOver(story);
+      voteTwice(story, LAST);
+    },
+    "so do one that was cut off and its standby": (story) => {
+      startTwin(story, time(9));
+      voteTwice(story, LAST);
+    },
+    "so do a pair and its standby": (story) => {
+      startTwin(story, time(HEALED + 1));
+      pairUp(story, "ordo-3");
+      voteTwice(story, LAST);
     },
     "twins both vote after a stall": (story) => {
       startTwin(story, time(9));
@@ -334,6 +397,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "the log lost a precommit": (story) => logAfterCut(story).votes.pop(),
     "the log has another target": (story) => (logAfterCut(story).votes[0].hash = OTHER),
     "the log lost its slot": (story) => (logAfterCut(story).last_slot = 0),
+    "a signer's log lost a precommit": (story) => {
+      readSignersLog(story);
+      logAfterCut(story).votes.pop();
+    },
     "the log is gone": ({ lines }) => lines.signing_history[0].history.logs.shift(),
   },
   "finalized-height-never-falls": {
@@ -350,6 +417,15 @@ const LIES: Record<string, Record<string, Doctor>> = {
       (readAt(story, "kestrel-0", time(POWER_CUT, 1001)).value = null),
     "a finalized block is unknown": (story) =>
       (readAt(story, "kestrel-0", time(POWER_CUT, 1001)).error = 4003),
+    "a finalized block is unknown while the node's clock is wrong": (story) => {
+      pause(story, {
+        action: "clock",
+        nodes: ["kestrel-0"],
+        t: time(POWER_CUT, 900),
+        until: time(POWER_CUT, 1100),
+      });
+      readAt(story, "kestrel-0", time(POWER_CUT, 1001)).error = 4003;
+    },
     "a height has no hash": ({ lines }) => (lines.block_hash[0].hash = null),
   },
   "finalized-reads-never-change": {
@@ -359,6 +435,14 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "a finalized block's proof is denied": (story) =>
       deny(story, "state_getReadProof", 4003, [BALANCE], main[8].hash),
     "a finalized height is denied": (story) => deny(story, "chain_getBlockHash", 4002, 8),
+    "a paused node denies a finalized block's proof": (story) => {
+      pause(story, { t: time(9, 900) });
+      deny(story, "state_getReadProof", 4003, [BALANCE], main[8].hash);
+    },
+    "or a finalized height": (story) => {
+      pause(story, { t: time(9, 900) });
+      deny(story, "chain_getBlockHash", 4002, 8);
+    },
     "a recent block is pruned": (story) => (readAt(story, "ordo-3", time(9, 600)).error = 4002),
   },
   "best-reads": {
@@ -549,6 +633,10 @@ const LIES: Record<string, Record<string, Doctor>> = {
       (lines.watch[0].updates = ["ready", "invalid"]),
     "a watch says so before its transaction has expired": (story) =>
       accept(story, { transaction: mortal, t: time(3), updates: ["ready", "invalid"] }),
+    "so does one at a node that is then paused": (story) => {
+      pause(story, { nodes: ["kestrel-0"], t: time(3, 1), until: time(3, 5) });
+      accept(story, { transaction: mortal, t: time(3), updates: ["ready", "invalid"] });
+    },
     "a receipt does": ({ lines }) => (lines.transaction[0].outcome = "invalid"),
     "a node says usurped before it has finalized the rival": ({ lines }) =>
       Object.assign(lines.watch[1], { sent: time(-4), t: time(-3) }),
@@ -592,6 +680,27 @@ const LIES: Record<string, Record<string, Doctor>> = {
     "it is that of an accepted transaction, which waits behind a gap": (story) => {
       accept(story, { transaction: spare[1] });
       giveNextNonce(story, 1);
+    },
+    "it is above one that nobody has sent": (story) => giveNextNonce(story, 1),
+    "it is past a gap": (story) => {
+      accept(story, { transaction: spare[1], sent: time(LAST - 2) });
+      giveNextNonce(story, 2);
+    },
+    "it counts a transaction that was sent only later": (story) => {
+      accept(story, { sent: time(LAST, 950) });
+      giveNextNonce(story, 1);
+    },
+    "the node and another have lost their copies, but that other had never been within reach": (
+      story,
+    ) => {
+      story.record.manifest.nodes.push({ name: "late", client: "ordo", watched: false });
+      story.lines.start.push({ node: "late", t: time(LAST), lost: ["accepted"] });
+      forgetNonce(story, "accepted");
+    },
+    "or had lost its own long before": (story) => {
+      story.record.manifest.deadlines.catch_up_millis = 5000;
+      loseCopies(story, "ordo-3", time(3));
+      forgetNonce(story, "accepted");
     },
     "the node has lost its own copy of that": (story) => {
       acceptAndLose(story, "accepted");
@@ -670,6 +779,8 @@ const LIES: Record<string, Record<string, Doctor>> = {
       holdNonceBack(story, mortal, time(HEALED, 700)),
     "or for another account's": (story) =>
       holdNonceBack(story, stranded, time(HEALED, 200), validators[2]),
+    "or for one behind a nonce that nobody has sent": (story) =>
+      holdNonceBack(story, strandedBehindGap, time(HEALED, 200)),
     "or before it was sent": (story) => holdNonceBack(story, stranded, time(FORK_END, 1150)),
     "or once finality has passed the reorg": (story) =>
       holdNonceBack(story, stranded, time(HEALED + 1, 700)),
@@ -724,6 +835,21 @@ const LIES: Record<string, Record<string, Doctor>> = {
       story.lines.exit.push({ node: "kestrel-0", t: time(2, 20), cause: "stop" });
       story.lines.start.push({ node: "kestrel-0", t: time(2, 30), client: "ordo" });
       accept(story);
+    },
+    "its node dies for good, and its keeper does not offer it": (story) => {
+      accept(story, { node: "ordo-3" });
+      story.lines.exit.push({ node: "ordo-3", t: time(2, 20), cause: "kill" });
+    },
+    "its node is cut off and then restarts, but its keeper is well": (story) =>
+      accept(story, { sent: time(FORK_POINT + 2) }),
+    "it expires behind full blocks": (story) => {
+      crowd(story);
+      accept(story, { transaction: mortal });
+    },
+    "it waits behind full blocks, and its node does not say whether it keeps it": (story) => {
+      crowd(story);
+      story.record.manifest.deadlines.catch_up_millis = 1000;
+      accept(story, { node: "ordo-3" });
     },
     "it and its rival are both lost": (story) => {
       accept(story);
@@ -867,10 +993,7 @@ const ALIBIS: Record<string, Doctor> = {
     pause(story, { name: "disk", disk: true });
     deny(story, "state_getStorage", -32603);
   },
-  "twins both vote after one was cut off": (story) => {
-    startTwin(story, time(9));
-    voteTwice(story, LAST);
-  },
+  "a signer's log holds all that it signed": readSignersLog,
   "a key passes beside a vote that its restored signer has forgotten": (story) => {
     restoreSigner(story, time(9, -10), ["log", "mirror"]);
     passBesidePrevote(story);
@@ -911,8 +1034,10 @@ const ALIBIS: Record<string, Doctor> = {
     accept(story, { sent: time(LAST - 2), t: time(LAST, 950) });
     giveNextNonce(story, 0);
   },
-  "one is accepted by a node that is cut off, and later restarts too late": (story) =>
-    accept(story, { sent: time(FORK_POINT + 2) }),
+  "one is accepted on a side that is cut off, whose nodes later restart": (story) => {
+    accept(story, { sent: time(FORK_POINT + 2) });
+    pause(story, { nodes: ["kestrel-1"], t: time(POWER_CUT), until: time(POWER_CUT, 5) });
+  },
   "one is dropped by a node that diverges": (story) => {
     story.diverge();
     accept(story, { sent: time(LAST), t: time(LAST, 800), updates: ["ready", "dropped"] });
@@ -925,10 +1050,43 @@ const ALIBIS: Record<string, Doctor> = {
     Object.values(lines).forEach((all: unknown[]) => all.push(...all)),
 };
 
+/** What an open bug can break: by the check, and then by the bug's name. */
+const OPEN_BUGS: Record<string, Partial<Record<OpenBug, Doctor>>> = {
+  "no-double-vote": {
+    "twin-heard-too-late": (story) => {
+      startTwin(story, time(-5));
+      voteTwice(story, LAST);
+    },
+  },
+  "no-double-block": {
+    failover: (story) => {
+      story.record.manifest.nodes[2].byzantine = true;
+      failOver(story);
+      sealTwice(story);
+    },
+  },
+  nonces: {
+    "lost-machine-gives-out-nonce": (story) => forgetNonce(story, "accepted", "mirror"),
+    "wiped-soon-after-its-keeper": (story) => {
+      loseCopies(story, "ordo-3", time(POWER_CUT, 700));
+      forgetNonce(story, "accepted");
+    },
+  },
+  "accepted-is-kept": {
+    "transfer-flood": (story) => {
+      crowd(story);
+      story.lines.transaction = [];
+      accept(story, { transaction: mortal });
+    },
+  },
+};
+
 function check(doctor: Doctor) {
   const story = new Story();
   doctor(story);
-  return checkRecord(story.record);
+  const history = new History(story.record);
+  Object.assign(history.chain.genesis, story.limits);
+  return reportOn(history);
 }
 
 test("true histories pass, and between them give every check evidence", () => {
@@ -1020,7 +1178,18 @@ for (const [promise, { name }] of CHECKS.entries()) {
   });
 }
 
-describe("threads, which each judge a stretch of the chain, give the same report when", () => {
+for (const [promise, { name }] of CHECKS.entries()) {
+  for (const [bug, doctor] of Object.entries(OPEN_BUGS[name] ?? {})) {
+    test(`${name} reports what ${bug} breaks under that name`, () => {
+      const report = check(doctor);
+      assert.equal(report.checks[promise].verdict, "open bug");
+      assert.deepEqual(report.open_bugs, [bug]);
+      assert.match(describeReport(report), new RegExp(`Open bugs broke promises: ${bug}`));
+    });
+  }
+}
+
+describe("workers, which each judge a stretch of the chain, give the same report when", () => {
   const all: Record<string, Doctor> = Object.assign({}, ...Object.values(LIES));
   const lies = [
     "a page lacks a key",
@@ -1031,7 +1200,7 @@ describe("threads, which each judge a stretch of the chain, give the same report
     test(lie, async () => {
       const story = new Story();
       doctor(story);
-      assert.deepEqual(await checkOnThreads(story.record, 3), checkRecord(story.record));
+      assert.deepEqual(await checkOnWorkers(story.record, 3), checkRecord(story.record));
     });
   }
 });
@@ -1040,7 +1209,7 @@ describe("nothing fails when", () => {
   for (const [alibi, doctor] of Object.entries(ALIBIS)) {
     test(alibi, () => {
       const report = check(doctor);
-      assert.ok(report.passed, describeReport(report));
+      assert.ok(report.passed && report.open_bugs.length === 0, describeReport(report));
     });
   }
 });

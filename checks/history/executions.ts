@@ -1,32 +1,51 @@
 // Has both clients' conformance targets, with no plant, execute the blocks of a record.
 
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
 import { CLIENTS, type Client } from "../clients/repository.js";
 import { Target } from "../clients/target.js";
 import { distinctBy } from "./collections.js";
 import { readBlock } from "./formats.js";
 import type { LineTypes, RunRecord } from "./record.js";
-import { Cursor, hex, unhex } from "./scale.js";
+import { Cursor, type Hex, unhex } from "./scale.js";
 
-/** This takes as long as importing the chain, so it is for records that cannot be judged without it. */
-export function needsExecutions({ manifest, lines }: RunRecord): boolean {
-  const isWanted = lines.start.some(({ plant }) => plant) || manifest.require?.["same-execution"];
-  return Boolean(isWanted) && lines.execution.length === 0;
+type Encoded = { hash: Hex; block: Hex };
+
+/** Unless a record needs all of its blocks executed, only the first are, up to so many transactions. */
+const SAMPLE_TRANSACTIONS = 20_000;
+
+function needsAll({ manifest, lines }: RunRecord): boolean {
+  return lines.start.some(({ plant }) => plant) || "same-execution" in (manifest.require ?? {});
 }
 
 export async function execute(record: RunRecord): Promise<LineTypes["execution"][]> {
-  return (await Promise.all(CLIENTS.map((client) => executeOn(client, record)))).flat();
+  const blocks = blocksToExecute(record);
+  const folder = await mkdtemp(`${tmpdir()}/tessera-genesis-`);
+  try {
+    const genesis = `${folder}/genesis.bin`;
+    await writeFile(genesis, record.genesis);
+    return (await Promise.all(CLIENTS.map((client) => executeOn(client, genesis, blocks)))).flat();
+  } finally {
+    await rm(folder, { recursive: true });
+  }
 }
 
-async function executeOn(client: Client, { genesis, lines }: RunRecord) {
-  const blocks = distinctBy(lines.block, ({ block }) => block).flatMap(({ block }) => {
+/** Parents come before their children. */
+function blocksToExecute(record: RunRecord): Encoded[] {
+  const blocks = distinctBy(record.lines.block, ({ block }) => block).flatMap(({ block }) => {
     const decoded = Cursor.decode(unhex(block), readBlock);
-    return decoded?.body ? [{ ...decoded.header, block }] : [];
+    return decoded?.body ? [{ ...decoded.header, block, size: decoded.body.length }] : [];
   });
+  let left = needsAll(record) ? Infinity : SAMPLE_TRANSACTIONS;
+  return blocks.sort((a, b) => a.number - b.number).filter(({ size }) => (left -= size) + size > 0);
+}
+
+async function executeOn(client: Client, genesis_file: string, blocks: Encoded[]) {
   const executions: LineTypes["execution"][] = [];
   const target = new Target(client);
   try {
-    await target.ask("init", { genesis: hex(genesis), seeds: [] });
-    for (const { hash, block } of blocks.sort((a, b) => a.number - b.number)) {
+    await target.ask("init", { genesis_file, seeds: [] });
+    for (const { hash, block } of blocks) {
       const result = await target.ask("import", { block });
       if (result.rule !== "parent") executions.push({ client, hash, result });
     }

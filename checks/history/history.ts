@@ -11,7 +11,7 @@ import type { Answer, Lines, LineTypes, Manifest, Named, NodeEntry, RunRecord } 
 import { firstState, judgeAll, type Outcome, type Verdict, verdictsFrom } from "./replay.js";
 import { Cursor, type Hex } from "./scale.js";
 import { Timeline } from "./timeline.js";
-import { calmTwins } from "./twins.js";
+import { findTwins, type Twins } from "./twins.js";
 
 /** A node's word, by any route, that a block is final. */
 export interface Finality extends Answer, Named {
@@ -38,15 +38,16 @@ export class History {
   readonly finalChain: Block[];
   /** Why the conformance targets reject a block. */
   readonly rejected: Map<Hex, string>;
-  readonly calmTwins: Set<Hex>;
+  readonly twins: Map<Hex, Twins>;
   /** The block of the finalized chain that first holds each transaction. */
   readonly finalIn = new Map<Hex, Block>();
   private readonly progress: Map<string, Finality[]>;
+  private readonly reportsByDisk: Map<string, Finality[]>;
   private readonly queriesByBlock: Map<Hex, Query[]>;
   private examined?: Proof[];
   private judged?: Map<Block, Verdict>;
 
-  /** What other threads have worked out, for `proofs` and `verdicts`. The rest is done on this one. */
+  /** What workers have worked out, for `proofs` and `verdicts`. The rest is done here. */
   genuine = new Set<Hex>();
   outcomes?: Map<Hex, Outcome>;
 
@@ -67,15 +68,15 @@ export class History {
     this.queries = this.honest(queriesIn(lines, this.chain));
     this.finalities = this.honest(finalitiesIn(lines, this.chain));
 
-    this.calmTwins = calmTwins(this);
+    this.twins = findTwins(this);
 
     const known = this.finalities.flatMap(({ hash }) => this.chain.get(hash) ?? []);
     this.finalChain = [...lineage(advances(known).at(-1) ?? this.chain.root)].reverse();
     for (const block of this.finalChain.toReversed()) {
       block.body?.forEach(({ hash }) => this.finalIn.set(hash, block));
     }
-    const byDisk = groupBy(this.finalities, ({ node, t }) => this.diskOf(node, t));
-    this.progress = new Map([...byDisk].map(([disk, reports]) => [disk, advances(reports)]));
+    this.reportsByDisk = groupBy(this.finalities, ({ node, t }) => this.diskOf(node, t));
+    this.progress = new Map([...this.reportsByDisk].map(([disk, all]) => [disk, advances(all)]));
     this.rejected = rejectedBlocks(lines);
     this.queriesByBlock = groupBy(this.queries, ({ at }) => at);
   }
@@ -139,6 +140,18 @@ export class History {
   finalizedBefore(node: string, t: number): { lowest: number; highest: number } {
     const reports = this.progress.get(this.diskOf(node, t)) ?? [];
     return { lowest: reports[0]?.number ?? 0, highest: lastBefore(reports, t)?.number ?? -1 };
+  }
+
+  /**
+   * The highest that a node can have finalized by `t`, or Infinity if the record cannot tell. A fault
+   * makes its notices late, but no answer to a later question is lower (promise 7).
+   */
+  finalizedAtMost(node: string, t: number): number {
+    const heardBy = t + this.manifest.deadlines.finality_millis;
+    const isPrompt = heardBy <= this.timeline.end && this.timeline.isUndisturbed(node, t, heardBy);
+    if (isPrompt) return this.finalizedBefore(node, heardBy).highest;
+    const reports = this.reportsByDisk.get(this.diskOf(node, t));
+    return reports?.find(({ sent }) => sent > t)?.number ?? Infinity;
   }
 
   /** The valid justifications, each with its target and the time when it was first seen. */

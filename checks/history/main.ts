@@ -1,11 +1,12 @@
 import { writeFileSync } from "node:fs";
 import { parseArgs } from "node:util";
-import { execute, needsExecutions } from "./executions.js";
+import { execute } from "./executions.js";
 import { readRecord } from "./record.js";
-import { checkOnThreads, describeReport } from "./report.js";
+import { checkOnWorkers, describeReport } from "./report.js";
 
 const VIOLATED = 1;
 const UNREADABLE = 2;
+const ONLY_OPEN_BUGS = 3;
 
 try {
   const { values, positionals } = parseArgs({
@@ -19,15 +20,16 @@ try {
     `Checking ${block.length} blocks, ${transaction.length} receipts and ${read.length} reads...`,
   );
 
-  if (needsExecutions(record)) {
+  if (record.lines.execution.length === 0) {
     console.error("Executing the blocks on both clients...");
     record.lines.execution = await execute(record);
   }
 
-  const report = await checkOnThreads(record);
+  const report = await checkOnWorkers(record);
   console.log(describeReport(report));
   if (values.report) writeFileSync(values.report, `${JSON.stringify(report, null, 2)}\n`);
   if (!report.passed) process.exitCode = VIOLATED;
+  else if (report.open_bugs.length > 0) process.exitCode = ONLY_OPEN_BUGS;
 } catch (error) {
   // Anything but a plain error is a bug here, or a line of the wrong shape, and needs its trace.
   const { name, message, stack } = error as Error;

@@ -125,7 +125,7 @@ export interface LineTypes {
   error: Answer & { method: string; code: number; params?: unknown[] };
   keys: Answer & { at: Hex; prefix: Hex; count: number; after?: Hex | null; keys: Hex[] };
   version: Answer & { at: Hex; spec_version: number };
-  signing_history: Answer & { history: { logs: SigningLog[] } };
+  signing_history: Answer & { history: { logs: SigningLog[] }; of_signer?: boolean };
   transaction: Answer & { hash: Hex; outcome: string; block?: Hex; expect?: "finalized" | "never" };
   watch: Answer & {
     hash: Hex;

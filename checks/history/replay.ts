@@ -43,7 +43,7 @@ export function isModelled(history: History, block: Block): boolean {
   return reasonAgainst(history, block) === undefined;
 }
 
-/** All of the model's work, on this thread. */
+/** All of the model's work, in this process. */
 export function judgeAll(history: History): Map<Hex, Outcome> {
   const { genesis, root, blocks } = history.chain;
   const lookupsAt = (hash: Hex) => history.lookupsAt(hash);

@@ -16,7 +16,7 @@ import * as stake from "./promises/stake.js";
 import * as wallets from "./promises/wallets.js";
 import { wholeRecord } from "./promises/whole-record.js";
 import type { RunRecord } from "./record.js";
-import { startThreads, threadsFor } from "./threads.js";
+import { startWorkers, workersFor } from "./workers.js";
 
 /** Each at the number of its promise. */
 export const CHECKS: Check[] = [
@@ -62,21 +62,21 @@ export const CHECKS: Check[] = [
 export type Report = ReturnType<typeof reportOn>;
 
 export function checkRecord(record: RunRecord): Report {
-  return reportOn(new History(record), new Map());
+  return reportOn(new History(record));
 }
 
-/** The same report, sooner. By default it takes as many threads as the record and the machine suit. */
-export async function checkOnThreads(record: RunRecord, wanted?: number): Promise<Report> {
+/** The same report, sooner. By default it takes as many workers as the record and the machine suit. */
+export async function checkOnWorkers(record: RunRecord, wanted?: number): Promise<Report> {
   const history = new History(record);
-  const count = wanted ?? threadsFor(history);
+  const count = wanted ?? workersFor(history);
   const early = new Map<Check, Findings>();
   if (count > 1) {
-    const threads = startThreads(history, record.genesis, count);
+    const workers = startWorkers(history, record.genesis, count);
     // The two longest checks need no verdicts, so they are made meanwhile.
     early.set(wallets.watches, findingsOf(wallets.watches, history));
-    history.genuine = await threads.genuine();
+    history.genuine = await workers.genuine();
     early.set(signing.noDoubleVote, findingsOf(signing.noDoubleVote, history));
-    history.outcomes = await threads.outcomes();
+    history.outcomes = await workers.outcomes();
   }
   return reportOn(history, early);
 }
@@ -87,7 +87,7 @@ function findingsOf(check: Check, history: History): Findings {
   return findings;
 }
 
-function reportOn(history: History, early: Map<Check, Findings>) {
+export function reportOn(history: History, early = new Map<Check, Findings>()) {
   const found = CHECKS.map((check) => early.get(check) ?? findingsOf(check, history));
   for (const [name, least] of Object.entries(history.manifest.require ?? {})) {
     const evidence = found[CHECKS.findIndex((check) => check.name === name)]?.evidence;
@@ -99,20 +99,35 @@ function reportOn(history: History, early: Map<Check, Findings>) {
   }
 
   const checks = CHECKS.map(({ name, unit }, promise) => {
-    const { evidence, details, violations, examples } = found[promise];
-    const verdict = violations > 0 ? "violated" : evidence > 0 ? "held" : "no evidence";
-    return { promise, name, verdict, evidence, unit, details, violations, examples };
+    const { evidence, details, violations, examples, openBugs: open_bugs } = found[promise];
+    const verdict = verdictOn(found[promise]);
+    return { promise, name, verdict, evidence, unit, details, violations, examples, open_bugs };
   });
   const violations = checks.reduce((sum, check) => sum + check.violations, 0);
-  return { passed: violations === 0, violations, checks };
+  const open_bugs = [...new Set(checks.flatMap((check) => Object.keys(check.open_bugs)))];
+  return { passed: violations === 0, violations, open_bugs, checks };
 }
 
-export function describeReport({ passed, violations, checks }: Report): string {
-  const rows = checks.flatMap(({ promise, name, verdict, evidence, unit, details, examples }) => {
+function verdictOn({ violations, openBugs, evidence }: Findings): string {
+  if (violations > 0) return "violated";
+  if (Object.keys(openBugs).length > 0) return "open bug";
+  return evidence > 0 ? "held" : "no evidence";
+}
+
+export function describeReport({ violations, open_bugs, checks }: Report): string {
+  const rows = checks.flatMap((check) => {
+    const { promise, name, verdict, evidence, unit, details, examples } = check;
     const extras = Object.entries(details).map(([detail, value]) => `; ${detail}: ${value}`);
     const columns = [String(promise).padStart(2), name.padEnd(28), verdict.padEnd(11)];
     const row = `${columns.join(" ")} ${evidence} ${unit}${extras.join("")}`;
-    return [row, ...examples.map((example) => `     ! ${example}`)];
+    const known = Object.entries(check.open_bugs).map(
+      ([bug, { count, example }]) => `${bug}, ${count} times: ${example}`,
+    );
+    return [row, ...[...examples, ...known].map((example) => `     ! ${example}`)];
   });
-  return [...rows, passed ? "No violations." : `Violations: ${violations}.`].join("\n");
+  if (open_bugs.length === 0) {
+    return [...rows, violations ? `Violations: ${violations}.` : "No violations."].join("\n");
+  }
+  const broken = `Open bugs broke promises: ${open_bugs.join(", ")}.`;
+  return [...rows, `${broken} Other violations: ${violations}.`].join("\n");
 }

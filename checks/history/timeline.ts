@@ -62,6 +62,17 @@ export class Timeline {
     return this.incarnations.get(node)?.findLast(loses)?.start ?? -Infinity;
   }
 
+  /** The same, for the signer of a node. */
+  lastSignersLoss(node: string, part: string, t: number): number {
+    const losses = this.faultsOn(node, -Infinity, t).filter(({ lost }) => lost?.includes(part));
+    return Math.max(...losses.map(({ until = Infinity }) => until).filter((until) => until <= t));
+  }
+
+  /** Whether one process ran for all of that time, with no fault on it, and on no side of a cut. */
+  isWell(node: string, from: number, to: number): boolean {
+    return this.isUndisturbed(node, from, to) && !this.sides(node, from, to);
+  }
+
   /** Whether one process ran for all of that time, with no fault on it. */
   isUndisturbed(node: string, from: number, to: number): boolean {
     return this.ranThrough(node, from, to) && this.faultsOn(node, from, to).length === 0;
@@ -88,6 +99,15 @@ export class Timeline {
     const inForce = this.partitions.slice(first).filter(({ t }) => t < to);
     const sides = inForce.map(({ sideOf }) => sideOf.get(node));
     return sides.some((side) => side !== undefined) ? sides.join() : "";
+  }
+
+  /** Whether the other node ran for any of that time, and was not cut off from the first throughout. */
+  mayHaveMet(node: string, other: string, from: number, to: number): boolean {
+    const [own, its] = [node, other].map((name) => this.sides(name, from, to).split(","));
+    return (
+      this.incarnationsOf(other).some(({ start, exit }) => start < to && exit > from) &&
+      own.some((side, at) => !side || !its[at] || side === its[at])
+    );
   }
 
   /** Every moment after which more nodes may be able to work together than before. */

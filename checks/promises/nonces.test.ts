@@ -5,6 +5,7 @@ import { describe, test } from "node:test";
 import { compact, concat, hex, type Hex, uint } from "../history/scale.js";
 import { Evidence } from "./checker/evidence.js";
 import { NextNonces } from "./checker/nonces.js";
+import { Outcome, Verdicts } from "./checker/verdicts.js";
 import { Code } from "./common/answers.js";
 import { encodeHeader } from "./common/headers.js";
 import { hashOf } from "./common/program.js";
@@ -79,10 +80,15 @@ class Story {
     return new NextNonces(this.evidence()).mayBeContested(question);
   }
 
-  mayAnswer(result: number): boolean {
+  answering(result: number): Outcome {
     const [question, evidence] = [this.ask({ result }), this.evidence()];
-    new NextNonces(evidence).check(question, [], () => "");
-    return evidence.verdicts.tally.get(33)!.broken === 0;
+    const verdicts = new Verdicts(evidence.runs);
+    new NextNonces(Object.assign(evidence, { verdicts })).check(question, [], () => "");
+    return verdicts.outcome;
+  }
+
+  mayAnswer(result: number): boolean {
+    return this.answering(result) === Outcome.Held;
   }
 
   private ask(answer: object): Line {
@@ -128,6 +134,16 @@ describe("error 4005 for a next nonce", () => {
     assert.ok(!afterReorg({ error: { code: Code.NoRoom } }));
     assert.ok(!afterReorg({ sender: hex(uint(32, 8)) }));
   });
+
+  test("nor for one behind a nonce that nobody has sent", () =>
+    assert.ok(!afterReorg({ nonce: 1 })));
+});
+
+test("a next nonce does not pass one that nobody has sent", () => {
+  assert.ok(new Story().mayAnswer(0));
+  assert.ok(!new Story().mayAnswer(1));
+  assert.ok(!new Story().pay({ nonce: 1 }).mayAnswer(2));
+  assert.ok(!new Story().pay({ error: { code: Code.NoRoom } }).mayAnswer(1));
 });
 
 describe("the nonce of an accepted payment with an era", () => {
@@ -139,7 +155,7 @@ describe("the nonce of an accepted payment with an era", () => {
     assert.ok(!new Story().pay({ birth: 1, lastBlock: 4 }).pay(alive).mayAnswer(0));
   });
 
-  test("unless another node lost its copies before this one had recalled its own", () => {
+  test("and is an open bug's only if another node lost its copies before this one had recalled its own", () => {
     const withKeeperLostAt = (time: number) => {
       const story = new Story().pay(alive);
       story.add("start", 6600, { run: 2, lost: ["empty-journal"] });
@@ -150,10 +166,10 @@ describe("the nonce of an accepted payment with an era", () => {
         result: 1,
       });
       story.add("start", time, { node: "o0", lost: ["empty-journal"] });
-      return story.mayAnswer(0);
+      return story.answering(0);
     };
-    assert.ok(withKeeperLostAt(6700));
-    assert.ok(!withKeeperLostAt(6900));
+    assert.equal(withKeeperLostAt(6700), Outcome.OnlyKnownBugs);
+    assert.equal(withKeeperLostAt(6900), Outcome.Broken);
   });
 
   test("though it has expired at the head", () =>

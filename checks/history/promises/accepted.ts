@@ -1,15 +1,16 @@
 // Promise 31: a transaction that a node accepted is finalized, or let go for a reason that spec R5 allows.
 
 import type { Block } from "../chain.js";
-import { advances, groupBy, lastBefore } from "../collections.js";
-import type { Check } from "../findings.js";
+import { advances, entryOf, groupBy, lastBefore, remembering } from "../collections.js";
+import type { Check, OpenBug } from "../findings.js";
 import type { Finality, History } from "../history.js";
 import { model } from "../ledger/model.js";
 import { State } from "../ledger/state.js";
 import type { Signed } from "../ledger/transactions.js";
 import type { Trie } from "../ledger/trie.js";
-import type { LineTypes } from "../record.js";
+import { Code, type LineTypes } from "../record.js";
 import { unhex } from "../scale.js";
+import { bugOfLostCopies } from "./recall.js";
 import { canReplace, spendingIn } from "./spending.js";
 
 /** A node knows what used the nonces of so many U of finalized blocks (spec R1.2). */
@@ -23,7 +24,13 @@ const UNSEEN_BLOCKS = 8;
 
 type Watch = LineTypes["watch"];
 /** It is guilty if the program admits the transaction on each of these blocks. */
-type Suspect = { watch: Watch; parents: Block[]; charge: string; isQueued?: boolean };
+type Suspect = {
+  watch: Watch;
+  parents: Block[];
+  charge: string;
+  isQueued?: boolean;
+  bug?: OpenBug;
+};
 
 export const acceptedIsKept: Check = {
   name: "accepted-is-kept",
@@ -50,22 +57,25 @@ export const acceptedIsKept: Check = {
       } else if (fates.wasReplaced(watch)) {
         findings.count("replaced");
       } else {
-        const [forgotten, due] = [fates.whereItWasForgotten(watch), fates.whereItWasDue(watch)];
-        if (forgotten) {
-          suspects.push({ watch, parents: [forgotten], charge: "forgot it", isQueued: true });
-        } else if (due) {
-          suspects.push({ watch, parents: due, charge: "lost it" });
-        } else {
-          findings.count(fates.excuseFor(watch));
-        }
+        const suspect = fates.suspect(watch);
+        if (suspect) suspects.push(suspect);
+        else if (fates.isUnaccountedFor(watch))
+          findings.violation(
+            `${claim(watch)}, which is not final, and it was not asked whether it keeps it, or did not say`,
+          );
+        else findings.count(fates.excuseFor(watch));
       }
     }
 
     const states = history.statesAt(new Set(suspects.flatMap(({ parents }) => parents)));
     for (const suspect of suspects) {
-      const { watch, parents, charge } = suspect;
+      const { watch, parents, charge, bug } = suspect;
       if (parents.every((parent) => isAdmitted(history, suspect, parent, states.get(parent)!))) {
-        findings.expect(false, () => `${claim(watch)}, and ${charge}`);
+        findings.expect(
+          false,
+          () => `${claim(watch)}, and ${charge}`,
+          () => bug,
+        );
       } else {
         findings.count("refused by the program");
       }
@@ -94,9 +104,23 @@ class Fates {
   private readonly highest: Block;
   private readonly nonces: Map<string, LineTypes["nonce"][]>;
   private readonly chances = new Map<string, Block[]>();
+  private readonly notices: Map<string, Finality[]>;
+  /** The nodes and senders for which a nonce was held back at the end, which check 27 judges. */
+  private readonly heldBack: Set<string>;
+  private readonly whileWell = new Map<string, Set<Block>>();
+  private readonly roomy = remembering((block: Block) => this.hasRoom(block));
+  private readonly flooded = remembering((block: Block) => this.isFlooded(block));
 
   constructor(private readonly history: History) {
     this.everyones = advances(history.finalities);
+    this.notices = groupBy(
+      history.finalities.filter(({ isCurrent }) => isCurrent),
+      ({ node }) => node,
+    );
+    const last = history.lines.error.filter(
+      ({ code, t }) => code === Code.Behind && t > history.timeline.end,
+    );
+    this.heldBack = new Set(last.map(({ node, params }) => node + params?.[0]));
     this.highest = [...history.chain.blocks.values()].reduce((a, b) =>
       b.number > a.number ? b : a,
     );
@@ -132,11 +156,51 @@ class Fates {
     return rivals.some((rival) => canReplace(spending.of(rival.hash)!, signed));
   }
 
+  /** What shows that one which is not final was lost, or should have been refused. */
+  suspect(watch: Watch): Suspect | undefined {
+    const signed = spendingIn(this.history).of(watch.hash);
+    if (!signed) return undefined;
+    const bug = bugOfLostCopies(this.history, watch.node, watch.sent, Infinity);
+    const forgotten = this.whereItWasForgotten(watch);
+    if (forgotten) return { watch, parents: [forgotten], charge: "forgot it", isQueued: true, bug };
+
+    const missed = this.missedBy(watch, signed);
+    const roomy = missed.filter(this.roomy);
+    if (roomy.length >= CHANCES) {
+      return { watch, parents: this.dueOn(roomy, signed), charge: "lost it", bug };
+    }
+    if (!this.hasExpired(signed) || missed.length < Math.max(signed.era!.period, USUAL_ERA) / 2)
+      return undefined;
+    // A node refuses what it cannot get finalized (spec R5.1), but it cannot refuse another node's flood.
+    const isFlood = missed.filter(this.flooded).length > missed.length / 2;
+    const charge = "let it expire behind full blocks";
+    return {
+      watch,
+      parents: this.dueOn(missed, signed),
+      charge,
+      bug: isFlood ? "transfer-flood" : bug,
+    };
+  }
+
+  /** It has waited behind full blocks, and its node was well at the end, but gave no nonce for its sender. */
+  isUnaccountedFor(watch: Watch): boolean {
+    const { timeline, manifest } = this.history;
+    const signed = spendingIn(this.history).of(watch.hash);
+    return (
+      signed !== undefined &&
+      !this.lastAnswerOn(watch) &&
+      !this.heldBack.has(watch.node + signed.sender) &&
+      !this.isDecidedBy(signed, timeline.end) &&
+      this.missedBy(watch, signed).length >= CHANCES &&
+      timeline.isWell(watch.node, timeline.end - manifest.deadlines.catch_up_millis, timeline.end)
+    );
+  }
+
   /**
    * If its node later gave out its very nonce (spec R1.1): what that node had finalized by then. This
    * needs no block with room, and no deadline, so it tells a loss from a backlog.
    */
-  whereItWasForgotten(watch: Watch): Block | undefined {
+  private whereItWasForgotten(watch: Watch): Block | undefined {
     const answer = this.lastAnswerOn(watch);
     const signed = spendingIn(this.history).of(watch.hash);
     if (!answer || answer.next !== signed?.nonce || this.isDecidedBy(signed, answer.t))
@@ -151,34 +215,40 @@ class Fates {
   excuseFor(watch: Watch): string {
     const signed = spendingIn(this.history).of(watch.hash);
     const answer = this.lastAnswerOn(watch);
-    if (!signed || this.isDecidedBy(signed, answer?.t ?? 0))
-      return "outrun by a rival or its expiry";
+    if (!signed || spendingIn(this.history).useOf(signed)) return "outrun by a rival";
+    if (this.isDecidedBy(signed, answer?.t ?? 0)) {
+      return (signed.era?.period ?? USUAL_ERA) < USUAL_ERA
+        ? "expired, with a short era"
+        : "expired in an outage, or as the run ended";
+    }
     if (!answer) return "unfinished, and its node did not say whether it keeps it";
     return answer.next > signed.nonce ? "unfinished, and still kept" : "unfinished, behind a gap";
   }
 
-  /**
-   * If it missed enough chances before its fate was decided: the parent of the last of them, and the
-   * block of a grace earlier. It was lost if it could have run on both.
-   */
-  whereItWasDue({ node, sent, hash }: Watch): Block[] | undefined {
-    const { finalChain } = this.history;
-    const spending = spendingIn(this.history);
-    const signed = spending.of(hash);
-    if (!signed) return undefined;
+  /** Its chances, from a grace after its sending until its fate was decided. */
+  private missedBy({ node, sent }: Watch, signed: Signed): Block[] {
     const wait = this.graceOf(signed);
-    const key = `${node} after ${wait}`;
-    if (!this.chances.has(key)) this.chances.set(key, this.chancesOf(node, wait));
-    const decidedAt = spending.decidedAt(signed) ?? 0;
-    const missed = this.chances
-      .get(key)!
-      .filter(({ number, seen }) => seen! > sent + wait && number < decidedAt);
-    if (missed.length < CHANCES) return undefined;
+    const decidedAt = spendingIn(this.history).decidedAt(signed) ?? 0;
+    return entryOf(this.chances, `${node} after ${wait}`, () => this.chancesOf(node, wait)).filter(
+      ({ number, seen }) => seen! > sent + wait && number < decidedAt,
+    );
+  }
+
+  /** The parent of the last of these, and the block of a grace earlier. It was due if it could run on both. */
+  private dueOn(missed: Block[], signed: Signed): Block[] {
+    const { finalChain } = this.history;
     const last = missed.at(-1)!;
+    const before = last.seen! - this.graceOf(signed);
     const earlier = finalChain.findLast(
-      ({ number, seen }) => number < last.number && (seen ?? Infinity) < last.seen! - wait,
+      ({ number, seen }) => number < last.number && (seen ?? Infinity) < before,
     );
     return [earlier ?? finalChain[0], last.parent!];
+  }
+
+  private hasExpired(signed: Signed): boolean {
+    const spending = spendingIn(this.history);
+    const lastBlock = spending.lastBlockOf(signed) ?? Infinity;
+    return lastBlock < this.history.finalChain.length && spending.decidedAt(signed) === lastBlock;
   }
 
   /** Its node's last word on its sender's next nonce, if that was asked for after the watch. */
@@ -210,22 +280,41 @@ class Fates {
     return Math.min(manifest.deadlines.finality_millis, slots * chain.genesis.slotMillis);
   }
 
-  /** The finalized blocks with room that were made after this node had been well for that long. */
+  /**
+   * The finalized blocks that were made after this node had been well for that long. Or else after
+   * all the others had, since one of those keeps a copy (spec R5.3).
+   */
   private chancesOf(node: string, wait: number): Block[] {
-    const { finalities, chain, timeline } = this.history;
-    const own = finalities.filter((one) => one.node === node && one.isCurrent);
-    const byIncarnation = groupBy(own, ({ t }) => timeline.at(node, t));
-    return [...byIncarnation.values()].flatMap((notices) =>
-      advances(notices).flatMap(({ hash, t }) => {
-        const block = chain.get(hash);
-        const from = (block?.seen ?? -Infinity) - wait;
-        const wasWell =
-          from >= notices[0].t &&
-          timeline.isUndisturbed(node, from, t) &&
-          !timeline.sides(node, from, t);
-        return block && wasWell && this.hasRoom(block) ? [block] : [];
-      }),
+    const { finalChain, manifest, timeline } = this.history;
+    const own = this.wellFor(node, wait);
+    const others = manifest.nodes.filter(
+      ({ name }) => name !== node && timeline.incarnationsOf(name).length > 0,
     );
+    const theirs = others.map(({ name }) => this.wellFor(name, wait));
+    return finalChain.filter(
+      (block) => own.has(block) || (theirs.length > 0 && theirs.every((well) => well.has(block))),
+    );
+  }
+
+  private wellFor(node: string, wait: number): Set<Block> {
+    const { chain, timeline } = this.history;
+    return entryOf(this.whileWell, `${node} after ${wait}`, () => {
+      const byIncarnation = groupBy(this.notices.get(node) ?? [], ({ t }) => timeline.at(node, t));
+      const blocks = [...byIncarnation.values()].flatMap((notices) =>
+        advances(notices).flatMap(({ hash, t }) => {
+          const block = chain.get(hash);
+          const from = (block?.seen ?? -Infinity) - wait;
+          return block && from >= notices[0].t && timeline.isWell(node, from, t) ? [block] : [];
+        }),
+      );
+      return new Set(blocks);
+    });
+  }
+
+  /** Most of it was sent by no recorded client. */
+  private isFlooded({ body = [] }: Block): boolean {
+    const strange = body.filter(({ hash }) => this.history.chain.firstSent(hash) === undefined);
+    return strange.length > body.length / 2;
   }
 
   /** Under half of each limit, so that no order of taking transactions explains a miss. */

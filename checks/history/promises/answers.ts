@@ -32,14 +32,15 @@ function holdToModel(history: History, findings: Findings, query: Query): void {
 /** A node may not deny a recent block that it had itself reported finalized before `since`. */
 function holdToRetention(history: History, findings: Findings, query: Query, since: number): void {
   const { node, sent, t, at, error } = query;
-  if (!DENIALS.includes(error!) || !history.timeline.isUndisturbed(node, sent, t)) return;
+  if (!DENIALS.includes(error!) || !history.timeline.isSound(node, sent, t)) return;
   const { number } = history.chain.get(at)!;
   const { lowest, highest } = history.finalizedBefore(node, since);
+  const reached = history.timeline.isUndisturbed(node, sent, t)
+    ? history.finalizedBefore(node, t).highest
+    : history.finalizedAtMost(node, t);
   const oldestKept = Math.max(
     lowest,
-    query.isAboutBody
-      ? 0
-      : history.finalizedBefore(node, t).highest - history.chain.blocksIn(SURELY_KEPT_UNITS),
+    query.isAboutBody ? 0 : reached - history.chain.blocksIn(SURELY_KEPT_UNITS),
   );
   if (number >= oldestKept && number <= highest) findings.violation(describeQuery(query));
 }
@@ -64,7 +65,7 @@ function holdToFinalChain(
 function blockHashes(history: History): LineTypes["block_hash"][] {
   const denials = history.lines.error
     .filter(({ method, code }) => method === "chain_getBlockHash" && DENIALS.includes(code))
-    .filter(({ node, sent, t }) => history.timeline.isUndisturbed(node, sent, t))
+    .filter(({ node, sent, t }) => history.timeline.isSound(node, sent, t))
     .map((line) => ({ ...line, number: Number(line.params?.[0] ?? Infinity) }));
   return history.honest([...history.lines.block_hash, ...denials]);
 }

@@ -4,9 +4,9 @@ import { type Block, descends } from "../chain.js";
 import { groupBy, remembering } from "../collections.js";
 import type { History } from "../history.js";
 import type { Signed } from "../ledger/transactions.js";
-import { Code, type LineTypes } from "../record.js";
+import type { LineTypes } from "../record.js";
 import type { Hex } from "../scale.js";
-import { spendingIn } from "./spending.js";
+import { spendingIn, unrefused } from "./spending.js";
 
 type Refusal = LineTypes["error"];
 
@@ -35,33 +35,29 @@ export function mayHoldNonceBack(history: History, refusal: Refusal): boolean {
   );
 }
 
-/** The account's payments with an era that could still run, or nothing if the record cannot tell. */
+/**
+ * The account's payments with an era at which the node's count can have stopped, or nothing if the
+ * record cannot tell. The count does not pass a nonce that nobody had sent.
+ */
 function openPayments(history: History, { t, params }: Refusal, finalized: Block) {
-  // A power cut can end the recorder too, before it has written what it sent.
-  const wasCut = history.lines.exit.some((line) => line.cause === "power" && line.t < t);
-  if (!params?.[0] || wasCut) return undefined;
-  const { bySender, firstUnknown } = mortalPayments(history);
-  // One whose bytes the record lacks may be anyone's.
-  if (firstUnknown <= t) return undefined;
-  return (bySender.get(params[0] as Hex) ?? [])
-    .filter(({ sent }) => sent <= t)
+  const spending = spendingIn(history);
+  const sender = params?.[0] as Hex | undefined;
+  if (!sender || spending.mayHaveSentMore(sender, t)) return undefined;
+  let gap = (spending.lastNonce(sender, finalized.number) ?? -1) + 1;
+  while (spending.mayHaveBeenSent({ sender, nonce: gap }, t)) gap++;
+  return (mortalPayments(history).get(sender) ?? [])
+    .filter(({ sent, signed }) => sent <= t && signed.nonce < gap)
     .map(({ signed }) => signed)
-    .filter((signed) => (spendingIn(history).decidedAt(signed) ?? Infinity) > finalized.number);
+    .filter((signed) => (spending.decidedAt(signed) ?? Infinity) > finalized.number);
 }
 
-/** Those with an era that a node may have taken, and when the first with unknown bytes was sent. */
+/** Those with an era that a node may have taken, by sender. */
 const mortalPayments = remembering((history: History) => {
-  const { watch, transaction } = history.lines;
-  const unrefused = watch.filter(({ error }) => !error || error === Code.Unconfirmed);
-  const sound = transaction.filter((one) => one.expect !== "never" && one.outcome !== "refused");
-  const mortal = [];
-  let firstUnknown = Infinity;
-  for (const { hash, sent } of [...unrefused, ...sound]) {
+  const mortal = unrefused(history).flatMap(({ hash, sent }) => {
     const signed = spendingIn(history).of(hash);
-    if (signed?.era) mortal.push({ signed, sent });
-    if (!signed && !history.finalIn.has(hash)) firstUnknown = Math.min(firstUnknown, sent);
-  }
-  return { bySender: groupBy(mortal, ({ signed }) => signed.sender), firstUnknown };
+    return signed?.era ? { signed, sent } : [];
+  });
+  return groupBy(mortal, ({ signed }) => signed.sender);
 });
 
 /** A node may take it at any head above its birth, and F must reach that head's number (spec R5). */

@@ -39,5 +39,5 @@ export const pairsSignNothingInvalid: Check = {
 /** A node that has been away is present again only once it has caught up (spec G10). */
 function wasWell({ timeline, manifest }: History, node: string, from: number, to: number): boolean {
   const since = Math.min(from, to) - manifest.deadlines.finality_millis;
-  return timeline.isUndisturbed(node, since, to) && !timeline.sides(node, since, to);
+  return timeline.isWell(node, since, to);
 }

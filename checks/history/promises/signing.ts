@@ -9,16 +9,17 @@ import type { History } from "../history.js";
 import { isPass, passJudge, stageOf } from "../passes.js";
 import type { NodeEntry, SigningLog } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
+import { bugOfTwins } from "../twins.js";
 
 const CHANCES_TO_VOTE = 10;
 
 export type SeenVote = Vote & { t: number };
 type Position = SigningLog["floor"];
 
-/** Twins count, where the spec promises that they notice each other. */
-export function isHonestKey({ holders, calmTwins }: History, key: Hex | undefined): boolean {
+/** Twins count. */
+export function isHonestKey({ holders, twins }: History, key: Hex | undefined): boolean {
   const nodes = key && holders.get(key);
-  return nodes !== undefined && (nodes.every((node) => !node.byzantine) || calmTwins.has(key!));
+  return nodes !== undefined && (nodes.every((node) => !node.byzantine) || twins.has(key!));
 }
 
 /** The votes in honest keys' names, alone or in justifications, each at its first sighting. */
@@ -73,6 +74,7 @@ export const noDoubleBlock: Check = {
         findings.expect(
           sealed.length === 1,
           () => `${key} sealed ${sealed.map(label)} in slot ${slot}`,
+          () => bugOfTwins(history, key!, "seal"),
         );
       }
     }
@@ -97,9 +99,13 @@ export const noDoubleVote: Check = {
           ? cast
           : [];
         const real = rivals.filter((vote) => !vote.signature || isGenuine(vote));
-        const binding = real.filter((vote) => !isPass(vote) || !wasRestored(history, key, vote.t));
+        const binding = real.filter((vote) => !isPass(vote) || !mayPass(history, key, vote.t));
         const targets = new Set(binding.map(target));
-        findings.expect(targets.size <= 1, () => `${key} voted for ${[...targets]} in ${when}`);
+        findings.expect(
+          targets.size <= 1,
+          () => `${key} voted for ${[...targets]} in ${when}`,
+          () => bugOfTwins(history, key, "vote"),
+        );
       }
     }
     const flawIn = passJudge(history, seen);
@@ -113,8 +119,12 @@ export const noDoubleVote: Check = {
   },
 };
 
-/** Spec S8.1: only a key that has lost its log and its mirror at once can have forgotten a vote. */
-function wasRestored({ holders, timeline, lines }: History, key: Hex, before: number): boolean {
+/**
+ * Spec S8.1: a key passes where it may have voted without knowing it. That takes a twin out of reach,
+ * or the loss of its log and its mirror at once.
+ */
+function mayPass({ holders, timeline, lines, twins }: History, key: Hex, before: number): boolean {
+  if (twins.get(key)?.wereApart) return true;
   const isWhole = (lost: string[] = []) => lost.includes("log") && lost.includes("mirror");
   return holders
     .get(key)!
@@ -134,19 +144,23 @@ export const durableBeforeSent: Check = {
     const { timeline, chain, holders, manifest } = history;
     const [votes, blocks] = [seenVotes(history), sealedBlocks(history)];
     const powerCuts = new Set();
-    for (const { node, sent, t, history: file } of history.lines.signing_history) {
+    for (const { node, sent, t, history: file, of_signer } of history.lines.signing_history) {
       const incarnation = timeline.at(node, t);
-      if (!incarnation?.previous || incarnation.node.signer) continue;
+      // A node behind a signer has no log of its own.
+      if (!incarnation || (!of_signer && (!incarnation.previous || incarnation.node.signer)))
+        continue;
       const clockError = manifest.clock_error_millis ?? 0;
       const seenBy = sent - clockError;
-      const logSince = timeline.lastLoss(node, "log", t);
+      const logSince = of_signer
+        ? timeline.lastSignersLoss(node, "log", t)
+        : timeline.lastLoss(node, "log", t);
       const isOwed = (seen: number | undefined, block: Block | undefined) =>
         (seen ?? Infinity) < seenBy && (block?.madeAfter ?? -Infinity) >= logSince + clockError;
       const evidenceBefore = findings.evidence;
 
       // Of a key that has moved between nodes, the record cannot say who signed what.
-      for (const key of (incarnation.node.keys ?? []).filter(
-        (key) => holders.get(key)!.length === 1,
+      for (const key of (incarnation.node.keys ?? []).filter((key) =>
+        holders.get(key)!.every((other) => isPartner(other, incarnation.node)),
       )) {
         const log = file.logs.find((log) => log.key === key);
         for (const vote of votes.get(key) ?? []) {
@@ -165,7 +179,8 @@ export const durableBeforeSent: Check = {
           );
         }
       }
-      const wasCut = incarnation.previous.exitCause === "power";
+      if (of_signer) findings.count("signers' logs");
+      const wasCut = !of_signer && incarnation.previous!.exitCause === "power";
       if (wasCut && findings.evidence > evidenceBefore) powerCuts.add(incarnation);
     }
     findings.count("power cuts", powerCuts.size);
@@ -187,10 +202,8 @@ export const keysVote: Check = {
       );
       // Blocks that are finalized together were one chance to vote.
       const chances = distinctBy(late, ({ t }) => Math.floor(t / chain.genesis.unitMillis));
-      const isPartner = ({ name, signer }: NodeEntry) =>
-        name === node.name || (signer && signer === node.signer);
-      for (const key of node.keys?.filter((key) => history.holders.get(key)!.every(isPartner)) ??
-        []) {
+      const isOwn = (key: Hex) => history.holders.get(key)!.every((it) => isPartner(it, node));
+      for (const key of node.keys?.filter(isOwn) ?? []) {
         const asMember = chances.filter(({ hash }) =>
           chain.get(hash)?.parent?.nextSet.members.includes(key),
         );
@@ -204,6 +217,11 @@ export const keysVote: Check = {
     }
   },
 };
+
+/** Whether both are one node, or share a signer. */
+function isPartner(one: NodeEntry, other: NodeEntry): boolean {
+  return (one.signer ?? one.name) === (other.signer ?? other.name);
+}
 
 /** Spec S3: whether this log would refuse every other vote of that stage at that position. */
 function barsConflicts(log: SigningLog, vote: Vote): boolean {

@@ -2,7 +2,7 @@ import type { Block, Chain } from "../chain.js";
 import { entryOf, remembering } from "../collections.js";
 import type { History } from "../history.js";
 import { isSignedFor, readSigned, type Signed } from "../ledger/transactions.js";
-import type { LineTypes } from "../record.js";
+import { Code, type LineTypes } from "../record.js";
 import { Cursor, type Hex, unhex } from "../scale.js";
 
 /** Spec X11. */
@@ -17,10 +17,21 @@ type Place = { sender: Hex; nonce: number };
 type Use = { nonce: number; hash: Hex; block: Block };
 type Watch = LineTypes["watch"];
 /** What is known of one nonce of one sender. */
-type Story = { use?: Use; watches: Watch[] };
+type Story = { use?: Use; watches: Watch[]; isOnAFork?: boolean };
+
+/** The submissions that some node may have taken. */
+export function unrefused({ lines }: History): { hash: Hex; sent: number }[] {
+  return [
+    ...lines.watch.filter(({ error }) => !error || error === Code.Unconfirmed),
+    ...lines.transaction.filter((one) => one.expect !== "never" && one.outcome !== "refused"),
+  ];
+}
 
 /** Who signed each transaction, and which finalized block used each nonce. */
 class Spending {
+  /** When the first transaction was sent that a node may have taken, and whose bytes the record lacks. */
+  private readonly firstUnknown: number;
+  private readonly powerCuts: number[];
   private readonly chain: Chain;
   private readonly signed = new Map<Hex, Signed>();
   private readonly used = new Map<Hex, Use[]>();
@@ -48,6 +59,16 @@ class Spending {
       const signed = this.signed.get(watch.hash);
       if (signed) this.storyOf(signed).watches.push(watch);
     }
+    for (const { hash, body } of chain.blocks.values()) {
+      for (const { bytes } of (!this.isFinal(hash) && body) || []) {
+        const signed = Cursor.decode(bytes, readSigned);
+        if (signed) this.storyOf(signed).isOnAFork = true;
+      }
+    }
+    this.powerCuts = lines.exit.filter(({ cause }) => cause === "power").map(({ t }) => t);
+    this.firstUnknown = unrefused(history)
+      .filter(({ hash }) => !this.signed.has(hash) && !history.finalIn.has(hash))
+      .reduce((first, { sent }) => Math.min(first, sent), Infinity);
   }
 
   of(hash: Hex): Signed | undefined {
@@ -67,6 +88,26 @@ class Spending {
   /** The finalized transaction that used its nonce. */
   useOf(signed: Signed): Use | undefined {
     return this.storyOf(signed).use;
+  }
+
+  /** Whether the record shows a transaction with this sender and nonce that a node may have had by then. */
+  mayHaveBeenSent(place: Place, t: number): boolean {
+    const { use, watches, isOnAFork } = this.storyOf(place);
+    const sendings = watches.map(({ hash, sent }) =>
+      Math.min(sent, this.chain.firstSent(hash) ?? sent),
+    );
+    if (use) sendings.push(this.chain.firstSent(use.hash) ?? -Infinity);
+    return isOnAFork || sendings.some((sent) => sent <= t);
+  }
+
+  /** Whether by then the account may have sent a transaction that the record does not show as its own. */
+  mayHaveSentMore(sender: Hex, t: number): boolean {
+    // A power cut can end the recorder too, before it has written what it sent. It then takes fresh senders.
+    const wasSending = (cut: number) =>
+      [...(this.stories.get(sender)?.keys() ?? [])].some((nonce) =>
+        this.mayHaveBeenSent({ sender, nonce }, cut),
+      );
+    return this.firstUnknown <= t || this.powerCuts.some((cut) => cut < t && wasSending(cut));
   }
 
   /** Every watch, at any node, of a transaction with its sender and nonce. */

@@ -5,6 +5,7 @@ import { groupBy } from "../collections.js";
 import type { Check } from "../findings.js";
 import { Key } from "../ledger/state.js";
 import type { Hex } from "../scale.js";
+import { bugOfTwins } from "../twins.js";
 import { isHonestKey } from "./signing.js";
 
 /** A roll call lasts for a period and this many blocks more (runtime/STAKE.md). */
@@ -23,7 +24,10 @@ export const noHonestKeySlashed: Check = {
     for (const [block, { notes }] of history.verdicts) {
       for (const key of notes?.offenders ?? []) {
         if (isHonestKey(history, key)) {
-          findings.violation(`${label(block)} slashes the honest key ${key}`);
+          findings.violation(
+            `${label(block)} slashes the honest key ${key}`,
+            bugOfTwins(history, key, "seal"),
+          );
         } else if (history.isFinal(block.hash)) {
           findings.count("other keys slashed");
         }

@@ -7,7 +7,7 @@ import type { History } from "../history.js";
 import type { Signed } from "../ledger/transactions.js";
 import { type Answer, Code, type LineTypes, type Update } from "../record.js";
 import type { Hex } from "../scale.js";
-import { mayHaveForgotten } from "./recall.js";
+import { bugOfLostCopies } from "./recall.js";
 import { canReplace, spendingIn } from "./spending.js";
 
 type Watch = LineTypes["watch"];
@@ -60,7 +60,6 @@ function isNever(word: string): boolean {
 }
 
 function flawInVerdict(history: History, { node, t, hash, word }: Verdict): string | undefined {
-  const { timeline, manifest } = history;
   const spending = spendingIn(history);
   const [block, spend] = [history.finalIn.get(hash), spending.of(hash)];
   if (block) return `it is final in ${label(block)}`;
@@ -71,9 +70,7 @@ function flawInVerdict(history: History, { node, t, hash, word }: Verdict): stri
   }
 
   // Otherwise a claim that was too early would be caught only if its transaction went on to win.
-  const heardBy = t + manifest.deadlines.finality_millis;
-  if (heardBy > timeline.end || !timeline.isUndisturbed(node, t, heardBy)) return undefined;
-  const { highest } = history.finalizedBefore(node, heardBy);
+  const highest = history.finalizedAtMost(node, t);
   if (word === "usurped") {
     return (use?.block.number ?? Infinity) > highest ? "had finalized no rival" : undefined;
   }
@@ -183,7 +180,14 @@ export const nonces: Check = {
       const { node, sent, t, account, next } = answer;
       const claim = `${node} at ${t} gave ${account} the nonce ${next}`;
       const kept = keptWithNonce(history, answer);
-      if (kept) findings.violation(`${claim}, with which it had accepted ${kept.hash}`);
+      for (const { hash, sent: since } of kept) {
+        const bug = bugOfLostCopies(history, node, since, t);
+        findings.violation(`${claim}, with which it had accepted ${hash}`, bug);
+      }
+      const unsent = firstUnsent(history, answer);
+      if (unsent === undefined) findings.count("not known to be no higher than what was sent");
+      else if (next > unsent)
+        findings.violation(`${claim}, though nobody had sent nonce ${unsent}`);
       const used = spendingIn(history).lastNonce(
         account,
         history.finalizedBefore(node, sent).highest,
@@ -193,8 +197,19 @@ export const nonces: Check = {
   },
 };
 
-/** A transaction with that nonce which the node had accepted, and which could still run (spec R1.1). */
-function keptWithNonce(history: History, answer: LineTypes["nonce"]): Watch | undefined {
+/** The lowest nonce that no node can have had a transaction for. Undefined if the record cannot tell. */
+function firstUnsent(
+  history: History,
+  { node, sent, t, account: sender, next }: LineTypes["nonce"],
+) {
+  const spending = spendingIn(history);
+  let nonce = (spending.lastNonce(sender, history.finalizedBefore(node, sent).highest) ?? -1) + 1;
+  while (nonce < next && spending.mayHaveBeenSent({ sender, nonce }, t)) nonce++;
+  return nonce < next && spending.mayHaveSentMore(sender, t) ? undefined : nonce;
+}
+
+/** The transactions with that nonce which the node had accepted, and which could still run (spec R1.1). */
+function keptWithNonce(history: History, answer: LineTypes["nonce"]): Watch[] {
   const { node, sent, t, account: sender, next: nonce } = answer;
   const spending = spendingIn(history);
   const heardBy = t + history.manifest.deadlines.finality_millis;
@@ -203,6 +218,5 @@ function keptWithNonce(history: History, answer: LineTypes["nonce"]): Watch | un
     .watchesOfNonce({ sender, nonce })
     .filter((watch) => watch.node === node && watch.updates.length > 0)
     .filter((watch) => watch.t < sent || wasKeptAt(history, watch, sent))
-    .filter(({ hash }) => spending.deadFrom(spending.of(hash)!) > highest)
-    .find((watch) => !mayHaveForgotten(history, node, watch.sent, t));
+    .filter(({ hash }) => spending.deadFrom(spending.of(hash)!) > highest);
 }

@@ -141,9 +141,8 @@ export const spare = [[1n, 2n], [3n]].flatMap((amounts) => {
 /** Another that no block holds. It is born at block 1, and block 64 is its last. */
 export const mortal = new Wallet(genesis.hash).sign(validators[3], tx.staking.bond(4n), main[1]);
 
-/** And one that is born on the fork, which loses. */
-export const stranded = new Wallet(genesis.hash).sign(
-  validators[3],
-  tx.staking.bond(5n),
-  fork[FORK_END - 1],
+/** And two that are born on the fork, which loses, with consecutive nonces. */
+const onFork = new Wallet(genesis.hash);
+export const [stranded, strandedBehindGap] = [5n, 6n].map((amount) =>
+  onFork.sign(validators[3], tx.staking.bond(amount), fork[FORK_END - 1]),
 );

@@ -1,6 +1,7 @@
 // The record of a run in which every promise held. Four nodes finalize a set change and an upgrade; a
 // partition stops finality while one node follows a long fork; it heals; another node loses power.
 
+import type { Genesis } from "../formats.js";
 import { Key } from "../ledger/state.js";
 import { type LineTypes, noLines, type Notice, type RunRecord, type Status } from "../record.js";
 import { type Hex, toUint, unhex } from "../scale.js";
@@ -76,6 +77,8 @@ export function status(
 
 export class Story {
   readonly lines = noLines();
+  /** What the checker is to take for the chain's limits, in place of those of its genesis. */
+  limits: Partial<Genesis> = {};
   readonly record: RunRecord = {
     manifest: {
       format: "tessera-record-1",

@@ -11,25 +11,20 @@ import { operatorLies } from "./operator-lies.js";
 import { paymentLies } from "./payment-lies.js";
 import { Runs } from "./runs.js";
 
-/** Says whether every lie was caught. One that fits no line is named, and passed over. */
-export function doctor(lines: Line[]): boolean {
-  const brokenIn = (record: Line[]) => check(record).tally;
-  const honest = brokenIn(lines);
+/** Says whether every lie was caught that has those words in its name. One that fits no line is named, and passed over. */
+export function doctor(lines: Line[], words = ""): boolean {
+  const honest = check(lines);
   const runs = new Runs(lines);
   let missed = 0;
-  for (const { promise, name, fits, tell } of [
-    ...chainLies(runs),
-    ...otherLies(runs),
-    ...paymentLies(runs),
-    ...operatorLies(runs),
-  ]) {
+  const lies = [chainLies, otherLies, paymentLies, operatorLies].flatMap((of) => of(runs));
+  for (const { promise, name, fits, tell } of lies.filter((it) => it.name.match(words))) {
     const at = lines.findLastIndex(fits);
     if (at < 0) {
       console.log(`no such line  P${promise}: ${name}`);
       continue;
     }
-    const doctored = brokenIn(lines.toSpliced(at, 1, ...tell(lines[at])));
-    const isCaught = (doctored.get(promise)?.broken ?? 0) > (honest.get(promise)?.broken ?? 0);
+    const doctored = check(lines.toSpliced(at, 1, ...tell(lines[at])));
+    const isCaught = doctored.surprises(promise) > honest.surprises(promise);
     console.log(`${isCaught ? "caught" : "MISSED"}        P${promise}: ${name}`);
     if (!isCaught) missed++;
   }
@@ -44,8 +39,6 @@ function chainLies(runs: Runs): Lie[] {
   const old = hashIn(finals[0]);
   const isAccount = ({ params, result }: Line) => params[0].length > 150 && result.length === 162;
   const isIntact = (line: Line) => runs.of(line).lost.length === 0;
-  // The record lacks the bodies of its last blocks, so it cannot judge the last reads of a head.
-  const isSettled = ({ time }: Line) => time < runs.lines.at(-1)!.time - 10_000;
   const [join] = runs.linesOf("joined");
   const joined = finals.find(({ result }) => Number(result.number) === join?.number);
   const isLongAfterJoin = (line: Line) =>
@@ -121,7 +114,7 @@ function chainLies(runs: Runs): Lie[] {
     {
       promise: 26,
       name: "a balance that no head had",
-      fits: answerTo("state_getStorage", (it) => !it.params[1] && isAccount(it) && isSettled(it)),
+      fits: answerTo("state_getStorage", (line) => !line.params[1] && isAccount(line)),
       tell: saying(flipped),
     },
     {
@@ -198,6 +191,20 @@ function otherLies(runs: Runs): Lie[] {
       tell: saying(withLog(() => ({ votes: [], floor: { set: 0, round: 0 } }))),
     },
     {
+      promise: 11,
+      name: "a trusted log that forgot only a seal of its first minute",
+      fits: isLogWithVotes,
+      tell: saying(
+        withLog(() => ({ last_slot: 0, slots: Array.from({ length: 5000 }, (_, at) => 60 + at) })),
+      ),
+    },
+    {
+      promise: 11,
+      name: "a restored log that forgot what it had sealed before its backup",
+      fits: (line) => isLogWithVotes(line) && runs.of(line).lostNow.includes("old-mirror"),
+      tell: saying(withLog(() => ({ last_slot: 0, slots: [] }))),
+    },
+    {
       promise: 22,
       name: "a crash",
       fits: ({ type }) => type === "exit",
@@ -216,10 +223,25 @@ function otherLies(runs: Runs): Lie[] {
       tell: saying(() => 0),
     },
     {
+      promise: 33,
+      name: "a nonce past one that nobody has sent",
+      fits: answerTo("system_accountNextIndex"),
+      tell: saying((nonce) => nonce + 1e6),
+    },
+    {
       promise: 34,
       name: "an accepted transaction that vanished",
       fits: ({ type, error, lastBlock }) => type === "submit" && !error && !lastBlock,
       tell: (line) => [line, { ...line, hash: flipped(line.hash), nonce: 1e6 }],
+    },
+    {
+      promise: 34,
+      name: "an accepted payment that was left to expire",
+      fits: (line) => line === runs.linesOf("submit").find(({ error }) => !error),
+      tell: (line) => {
+        const terms = { hash: flipped(line.hash), sender: flipped(line.sender), nonce: 0 };
+        return [line, { ...line, ...terms, birth: 0, lastBlock: 63, isWatched: false }];
+      },
     },
     {
       promise: 37,

@@ -7,7 +7,7 @@ import { append } from "../common/maps.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
-import { mayBeForgotten, mayBeRecalling } from "./recall.js";
+import { lostWithJournal, mayBeRecalling } from "./recall.js";
 
 /** A block may be a node's head this long before the recorder sees it. */
 export const UNSEEN_MILLIS = 5000;
@@ -17,12 +17,17 @@ export class NextNonces {
   private readonly accepted = new Map<string, Line[]>();
   /** By sender: all that some node may keep, as its acceptor or as a keeper (R5.3). */
   private readonly unrefused = new Map<string, Line[]>();
+  /** Of those, by sender and nonce. */
+  private readonly firstSent = new Map<string, number>();
   private readonly statuses = new Map<string, Line[]>();
 
   constructor(private readonly evidence: Evidence) {
     for (const line of evidence.runs.linesOf("submit")) {
       if (!line.error) append(this.accepted, `${line.node} ${line.sender}`, line);
-      if (!line.error || isUndecided(line.error)) append(this.unrefused, line.sender, line);
+      if (line.error && !isUndecided(line.error)) continue;
+      append(this.unrefused, line.sender, line);
+      const place = `${line.sender} ${line.nonce}`;
+      this.firstSent.set(place, Math.min(line.sent, this.firstSent.get(place) ?? Infinity));
     }
     for (const line of evidence.statuses) append(this.statuses, `${line.node} ${line.run}`, line);
   }
@@ -38,9 +43,10 @@ export class NextNonces {
     const [sender] = line.params;
     const finalized = this.finalizedAt(line);
     const used = finalized.state?.nonceOf(sender) ?? 0;
+    const gap = this.firstUnsent(line, used);
     const open = (this.unrefused.get(sender) ?? []).filter(
       ({ sent, nonce, lastBlock }) =>
-        sent < line.time && nonce >= used && lastBlock > finalized.number,
+        sent < line.time && nonce >= used && nonce < gap && lastBlock > finalized.number,
     );
     return (
       open.some(({ lastBlock }) => this.wasSeen(lastBlock, line.time + UNSEEN_MILLIS)) ||
@@ -54,10 +60,11 @@ export class NextNonces {
     const [sender] = line.params;
     const used = this.finalizedAt(line)?.state?.nonceOf(sender) ?? 0;
     verdicts.hold([33, ...alsoAtStake], line.result >= used, "next-nonce-is-finalized", line, show);
+    const isReached = line.result <= this.firstUnsent(line, used);
+    verdicts.hold(33, isReached, "next-nonce-is-past-one-that-nobody-sent", line, show);
 
     const kept = (this.accepted.get(`${line.node} ${sender}`) ?? [])
       .filter(({ nonce, time }) => nonce >= used && time < line.sent)
-      .filter((submission) => !mayBeForgotten(runs, submission, line.time))
       .filter((submission) => !submission.lastBlock || this.holdsItsNonce(submission, line));
     if (kept.length === 0) return;
     if (kept.some(({ lastBlock }) => lastBlock)) verdicts.note("next nonces judged beside an era");
@@ -65,7 +72,19 @@ export class NextNonces {
     const detail = () =>
       `${show()}; ${Math.round(line.time - finality.caughtUpAt(runs.of(line)))} ms after it caught ` +
       `up; it had accepted ${kept.length}, from ${Math.min(...nonces)} to ${Math.max(...nonces)}`;
-    verdicts.hold(33, !nonces.includes(line.result), "next-nonce-is-one-it-accepted", line, detail);
+    const clashes = kept.filter(({ nonce }) => nonce === line.result);
+    const losses = clashes.map((it) => lostWithJournal(runs, it, line.time));
+    const kind = losses.includes(undefined)
+      ? "next-nonce-is-one-it-accepted"
+      : `forgot-a-nonce-with-${losses[0]}`;
+    verdicts.hold(33, clashes.length === 0, kind, line, detail);
+  }
+
+  /** From this nonce on, the first of the sender's that no node can have had by the answer. */
+  private firstUnsent({ params: [sender], time }: Line, from: number): number {
+    let nonce = from;
+    while (this.firstSent.get(`${sender} ${nonce}`)! < time) nonce++;
+    return nonce;
   }
 
   private finalizedAt({ node, sent }: Line): Block {

@@ -1,7 +1,7 @@
 // When a node may lack what it had accepted, or be waiting for its keepers (spec R5.5).
 
 import type { Line } from "../common/record.js";
-import type { Run, Runs } from "./runs.js";
+import type { NodeInfo, Run, Runs } from "./runs.js";
 
 const JOURNAL = /journal|data/;
 
@@ -9,17 +9,28 @@ export function hasLostJournal(runs: Runs, submission: Line, until: number): boo
   return runs.hasLost(submission.node, JOURNAL, submission.sent, until);
 }
 
-/** Its list of keepers, or a keeper's copy, must have gone before it had recalled its own. */
-export function mayBeForgotten(runs: Runs, { node, sent }: Line, until: number): boolean {
-  return runs.all
-    .filter((run) => run.node === node && run.time > sent && run.time < until && lacksJournal(run))
-    .some((run) => {
-      const by = Math.min(until, recalledBy(runs, run));
-      return (
-        runs.hasLost(node, /mirror/, sent, by) ||
-        runs.nodes.some(({ name }) => name !== node && runs.hasLost(name, JOURNAL, sent, by))
-      );
-    });
+/**
+ * What else was lost, before the node had recalled its own journal, by which it may lack a submission.
+ * An act ends only once all that was accepted in it is final, so an earlier one's losses explain nothing.
+ */
+export function lostWithJournal(
+  runs: Runs,
+  { node, sent }: Line,
+  until: number,
+): "its-mirror" | "a-keeper" | undefined {
+  const act = (time: number) => runs.linesOf("act").findLast((it) => it.time <= time);
+  for (const run of runs.all.filter((it) => it.node === node && lacksJournal(it))) {
+    if (run.time <= sent || run.time >= until) continue;
+    const [from, by] = [
+      Math.max(sent, act(run.time)?.time ?? 0),
+      Math.min(until, recalledBy(runs, run)),
+    ];
+    if (runs.hasLost(node, /mirror/, from, by)) return "its-mirror";
+    const mayHaveKept = ({ name }: NodeInfo) =>
+      name !== node && runs.hasLost(name, JOURNAL, from, by);
+    if (runs.nodes.some(mayHaveKept)) return "a-keeper";
+  }
+  return undefined;
 }
 
 /**

@@ -6,7 +6,7 @@ import { append } from "../common/maps.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
-import { mayBeForgotten } from "./recall.js";
+import { lostWithJournal } from "./recall.js";
 
 /** Spec X11. */
 const MIN_RAISE = 10_000_000;
@@ -72,7 +72,7 @@ export class Rivals {
   acceptedBeside(submission: Line, time: number): Line[] {
     return this.of(submission)
       .filter((it) => it.node === submission.node && !it.error && it.time < time)
-      .filter((it) => !mayBeForgotten(this.evidence.runs, it, time));
+      .filter((it) => !lostWithJournal(this.evidence.runs, it, time));
   }
 
   /** A node succeeds for one that a block holds, whatever its tip. */

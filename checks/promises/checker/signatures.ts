@@ -10,10 +10,10 @@ import type { Evidence } from "./evidence.js";
 import type { Run } from "./runs.js";
 
 const MAX_TRANSACTIONS: Record<string, number> = { full: 2000, fast: 2400 };
-/** A log is held to the signatures of this long before it was read. */
-const AUDITED_MILLIS = 60_000;
 /** What is heard this soon after a start may have been signed before it. */
 const IN_FLIGHT_MILLIS = 500;
+/** How soon after its node has caught up a key's claim is final. */
+const ADMITTED_MILLIS = 20_000;
 
 type Heard = Signed & { time: number };
 
@@ -51,7 +51,8 @@ export class Signatures {
     const hasLost = (part: RegExp, since?: Heard) =>
       runs.hasLost(node?.name, part, since?.time ?? 0, signed.time);
     // A key that was restored with its mirror passes where it may have forgotten a vote (spec S8.1).
-    const mayBeForgotten = (it: Heard) => isPass(signed) && hasLost(/old-mirror/, it);
+    const mayBeForgotten = (it: Heard) =>
+      isPass(signed) && this.wasRolledBack(node?.name, it, signed.time);
     const second = earlier.find((it) => !mayBeForgotten(it));
     const rival = second ?? earlier.find(isPass);
     if (!rival && earlier.length > 0) verdicts.note("passes beside a forgotten vote");
@@ -63,11 +64,28 @@ export class Signatures {
     if (runs.linesOf("moved").some((it) => it.key === key && it.since < signed.time)) {
       promises.push(441);
     }
-    const deed = second ? "signed-twice" : "passed-twice";
-    const kind = hasLost(/old-mirror/, rival) ? `${deed}-with-an-old-mirror` : deed;
+    const kind = second ? "signed-twice" : "passed-twice-after-a-rollback";
     const detail = () => `${key} ${placeOf(signed)}: ${choiceOf(rival!)} and ${choiceOf(signed)}`;
     verdicts.hold(promises, !rival, kind, { node: node?.name, time: signed.time }, detail);
     return true;
+  }
+
+  /**
+   * Whether it was signed after a backup to which the node's log and mirror were then both put back.
+   * Once the key is admitted again, its floors are above all of that.
+   */
+  private wasRolledBack(node: string | undefined, { time }: Heard, now: number): boolean {
+    const { runs, finality } = this.evidence;
+    const restore = runs.all.findLast(
+      (run) => run.node === node && run.time < now && run.lostNow.includes("old-mirror"),
+    );
+    if (!restore || time > restore.time + IN_FLIGHT_MILLIS) return false;
+    const backup = runs
+      .linesOf("backup")
+      .findLast((it) => it.node === node && it.time < restore.time);
+    const later = runs.all.filter((run) => run.node === node && run.time >= restore.time);
+    const caughtUpAt = Math.min(...later.map((run) => finality.caughtUpAt(run)));
+    return time > (backup?.time ?? Infinity) && now < caughtUpAt + ADMITTED_MILLIS;
   }
 
   private hear(key: Hex, signed: Heard): void {
@@ -158,17 +176,15 @@ export class Signatures {
         ({ key, from, since }) => key === log.key && from === line.node && since < line.time,
       );
     const until = Math.min(line.sent, log.retired && move ? move.removed : Infinity);
-    for (const signed of this.heardFrom(log.key)) {
-      const { slot, round, kind, time } = signed;
-      if (time >= until || time <= line.sent - AUDITED_MILLIS) continue;
-      const isHeld = isInLog(log, signed) || isBarredByLog(log, signed);
-      const wasRestored = !isHeld && runs.hasLost(line.node, /old-mirror/, time, line.time);
-      const violation = wasRestored ? "forgot-with-its-mirror" : "signature-not-in-the-log";
-      const detail = () =>
-        `${slot ? `slot ${slot}` : `round ${round}, kind ${kind}`} is not in a trusted log ` +
-        `with floors ${log.last_slot} and ${log.floor.round}`;
-      verdicts.hold(11, isHeld, violation, line, detail);
-    }
+    const lacked = this.heardFrom(log.key).filter(
+      (it) => it.time < until && !isBarredByLog(log, it) && !isInLog(log, it),
+    );
+    const unexplained = lacked.find((it) => !this.wasRolledBack(line.node, it, line.time));
+    const kind = unexplained ? "signature-not-in-the-log" : "trusts-a-log-that-was-rolled-back";
+    const detail = () =>
+      `${placeOf(unexplained ?? lacked[0])} is not in a trusted log ` +
+      `with floors ${log.last_slot} and ${log.floor.round}`;
+    verdicts.hold(11, lacked.length === 0, kind, line, detail);
   }
 
   /** What a validator signs after it comes back with an old or empty disk. */

@@ -8,6 +8,7 @@ import { chainUnitMillis } from "../common/layout.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
 import type { Evidence } from "./evidence.js";
+import { hadEnoughChances } from "./expiry.js";
 import { hasLostJournal, mayBeRecalling } from "./recall.js";
 import { NAMED_BLOCKS, type Rivals, UNTOLD_MILLIS } from "./rivals.js";
 
@@ -210,7 +211,7 @@ export class Transactions {
     if (submission.isWatched) this.checkWatchEnds(submission);
   }
 
-  /** Only a rival that the client sent of its own accord, or its expiry, may take its place. */
+  /** Only a rival that the client sent of its own accord, or its expiry in an outage, may take its place. */
   private checkKept(submission: Line): void {
     const { runs, finality, verdicts } = this.evidence;
     const { hash, lastBlock } = submission;
@@ -220,11 +221,14 @@ export class Transactions {
     const next = runs.after(submission);
     const finalAt = block ? finality.firstFinal[block.number] : Infinity;
     const hasMoved = next?.lostNow.includes("switched") && finalAt >= next.time;
-    const isKept = !!block || isBeaten || isExpired;
-    this.hold(hasMoved ? [34, 35] : 34, isKept, this.kindOfLoss(submission), submission);
-    if (block) return;
-    const fate = isBeaten ? "beaten by its sender's rival" : isExpired ? "expired" : "lost";
-    verdicts.note(`accepted and ${fate}`);
+    const isKept =
+      !!block || isBeaten || (isExpired && !hadEnoughChances(this.evidence, submission));
+    const kind = isExpired ? "accepted-and-left-to-expire" : this.kindOfLoss(submission);
+    this.hold(hasMoved ? [34, 35] : 34, isKept, kind, submission);
+    if (block || !isKept) return;
+    verdicts.note(
+      `accepted and ${isBeaten ? "beaten by its sender's rival" : "expired, with too few chances"}`,
+    );
   }
 
   private kindOfLoss(submission: Line): string {

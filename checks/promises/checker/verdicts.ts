@@ -9,8 +9,10 @@ export const WHOLE_RECORD = 0;
  * reported like any other, and change only the exit code.
  */
 const KNOWN_BUGS: Record<string, string> = {
-  "forgot-with-its-mirror": "unseen-rollback",
-  "passed-twice-with-an-old-mirror": "unseen-rollback",
+  "forgot-a-nonce-with-its-mirror": "lost-machine-gives-out-nonce",
+  "forgot-a-nonce-with-a-keeper": "wiped-soon-after-its-keeper",
+  "trusts-a-log-that-was-rolled-back": "unseen-rollback",
+  "passed-twice-after-a-rollback": "unseen-rollback",
 };
 const EXAMPLES = 3;
 const MAX_EXAMPLE_LENGTH = 700;
@@ -27,6 +29,7 @@ interface Where {
 }
 
 interface Violations {
+  promises: number[];
   count: number;
   bug?: string;
   examples: string[];
@@ -34,7 +37,7 @@ interface Violations {
 
 /** How often each promise of docs/promises.md was judged, and how it was broken. */
 export class Verdicts {
-  readonly tally = new Map<number, { judged: number; broken: number }>();
+  private readonly tally = new Map<number, { judged: number; broken: number }>();
   private readonly violations = new Map<string, Violations>();
   private readonly notes = new Map<string, number>();
 
@@ -57,7 +60,12 @@ export class Verdicts {
     if (isKept) return true;
     const client = this.runs.clientAt(where?.node, where?.time ?? 0);
     const name = `P${numbers.join(", P")} ${kind} (${client})`;
-    const fresh = (): Violations => ({ count: 0, bug: KNOWN_BUGS[kind], examples: [] });
+    const fresh = (): Violations => ({
+      promises: numbers,
+      count: 0,
+      bug: KNOWN_BUGS[kind],
+      examples: [],
+    });
     const entry = getOrAdd(this.violations, name, fresh);
     if (entry.count++ < EXAMPLES) {
       entry.examples.push(
@@ -74,6 +82,12 @@ export class Verdicts {
 
   noteLongest(name: string, millis: number): void {
     this.notes.set(name, Math.max(this.notes.get(name) ?? 0, Math.round(millis)));
+  }
+
+  /** How often the promise was broken with no open bug to explain it. */
+  surprises(promise: number): number {
+    const unexplained = [...this.violations.values()].filter(({ bug }) => !bug);
+    return unexplained.reduce((sum, it) => sum + (it.promises.includes(promise) ? it.count : 0), 0);
   }
 
   get outcome(): Outcome {

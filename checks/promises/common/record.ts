@@ -13,6 +13,10 @@ export type LineType =
   | "exit"
   | "paused"
   | "joined"
+  /** From now on, some way to or from each of these `nodes` is cut, and no other. */
+  | "cut"
+  /** A node's folders were copied, while it was frozen. */
+  | "backup"
   /** A node's wall clock was set to be so far ahead. */
   | "clock"
   /** Every fault has ended. */

@@ -6,7 +6,7 @@ import type { Client } from "../../clients/repository.js";
 import { now, until } from "../common/time.js";
 import { view } from "./chain-view.js";
 import type { Machine, Part } from "./machine.js";
-import { hosts, others, singles } from "./network.js";
+import { hosts, nodes, others, singles } from "./network.js";
 import { plan, record, slots } from "./run.js";
 
 const EVENT_MILLIS = 20_000;
@@ -66,6 +66,8 @@ export function apart(list: Machine[]): string[] {
 
 /** Cuts these ways, and opens all others. */
 export function cut(ways: string[]): void {
+  const ends = new Set(ways.flatMap((way) => way.split(">")));
+  record("cut", { nodes: nodes.filter(({ host }) => ends.has(host)).map(({ name }) => name) });
   wires.postMessage(ways);
 }
 
@@ -80,6 +82,7 @@ export function empty(list: Machine[], ...parts: Part[]): void {
 /** Copies the folders of frozen processes, as a snapshot of the volume would. */
 export function backUp(list: Machine[]): Promise<void> {
   return pause(list, 200, async () => {
+    for (const { name } of list) record("backup", { node: name });
     await sleep(100);
     for (const machine of list) await machine.copyFolders();
   });

@@ -4,6 +4,7 @@
 import { rmSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { check } from "../checker/check.js";
+import { UNSEEN_MILLIS } from "../checker/nonces.js";
 import { Outcome } from "../checker/verdicts.js";
 import { loadRecord } from "../common/record.js";
 import { now, say, until } from "../common/time.js";
@@ -73,7 +74,8 @@ async function windDown(isWell: boolean): Promise<void> {
     await ask(node, "tessera_justification", hash);
   };
   await Promise.race([sleep(5000), Promise.all(nodes.map(askForLastJustification))]);
-  await sleep(1500);
+  // A read of the head is judged by every block that may have been the head, which takes their bodies.
+  await sleep(UNSEEN_MILLIS + 1500);
 }
 
 /** The record and the logs are kept unless all held. */

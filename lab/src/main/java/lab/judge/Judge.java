@@ -214,6 +214,7 @@ public final class Judge {
             .put("hosts", plan.hosts())
             .set("finality_p99_s", figures.get("latency_s").get("p99"));
     LostHosts.of(history).hosts().forEach(report.putArray("lost_hosts")::add);
+    report.putArray("open_bugs").addAll(checks.path("open_bugs").valueStream().toList());
     voiding.forEach(report.putArray("void")::add);
     missed.forEach(report.putArray("missed")::add);
     return report.setAll(figures).set("checks", checks.get("checks"));
@@ -238,6 +239,9 @@ public final class Judge {
       System.out.printf("%-19s %s%n", figure, Page.plain(report.get(figure)));
     }
     report.get("void").forEach(reason -> System.out.println("Void: " + reason.asString()));
+    report
+        .get("open_bugs")
+        .forEach(bug -> System.out.println("An open bug broke a promise: " + bug.asString()));
     report.get("missed").forEach(bound -> System.out.println("Missed: " + bound.asString()));
     System.out.printf(
         "%s %s with seed %s: %s violations. See %s%n",

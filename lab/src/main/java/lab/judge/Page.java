@@ -39,7 +39,7 @@ record Page(History history, Latency latency, JsonNode report) {
                 report.get("seed"),
                 report.get("passed").asBoolean() ? "passed" : "failed");
     String failures =
-        Stream.of("void", "missed")
+        Stream.of("void", "missed", "open_bugs")
             .flatMap(kind -> report.get(kind).valueStream())
             .map(reason -> "<li>" + escape(reason.asString()))
             .collect(joining());
@@ -120,7 +120,7 @@ record Page(History history, Latency latency, JsonNode report) {
     }
     ObjectNode run = (ObjectNode) report.deepCopy();
     List<String> apart = List.of("stages_s", "windows", "kestrel", "ordo");
-    run.remove(apart).remove(List.of("void", "missed", "checks", "nodes"));
+    run.remove(apart).remove(List.of("void", "missed", "open_bugs", "checks", "nodes"));
     return table("the run", run)
         + table("promises", checks)
         + apart.stream().map(name -> table(name, report.get(name))).collect(joining());

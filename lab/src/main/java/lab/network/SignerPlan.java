@@ -52,6 +52,12 @@ public record SignerPlan(
     return NodeProcess.start(Client.KESTREL, folder, SMALL, "signer", "--choose", client);
   }
 
+  /** Retires the keys of the stopped signer in that folder, and writes their history. */
+  public static NodeProcess export(Path folder, Path file) {
+    return NodeProcess.start(
+        Client.KESTREL, folder, SMALL, "history", "export", "--file", file.toString());
+  }
+
   public NodeProcess start() {
     return start(Build.CURRENT);
   }

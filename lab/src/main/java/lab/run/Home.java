@@ -148,6 +148,12 @@ public final class Home {
     }
   }
 
+  /** By which its signer and its pinned peers know it. */
+  String identity() throws IOException {
+    run("identity");
+    return log().lines().toList().getLast();
+  }
+
   String plant() {
     return String.valueOf(settings.getOrDefault("test.plant", ""));
   }
@@ -174,7 +180,9 @@ public final class Home {
   private NodePlan plan(Client side) {
     Venue venue = site.venue();
     Map<String, Object> all = new HashMap<>(settings);
-    all.put("network.advertise", venue.advertised(member).toString());
+    if (!member.isHidden()) {
+      all.put("network.advertise", venue.advertised(member).toString());
+    }
     // The record needs each block whole, in hex, and a node's default allows for 16 MiB of that.
     int answerKib = 3 * (site.scenario().chain().params().maxBodyBytes() >> 10);
     if (side == Client.KESTREL && answerKib > RpcLimits.DEFAULT.answerBytes() >> 10) {

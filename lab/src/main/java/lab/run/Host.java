@@ -160,6 +160,7 @@ public final class Host implements AutoCloseable {
   }
 
   public void startNodes(Map<String, Action> actions) throws IOException, InterruptedException {
+    Sentries.introduce(site, nodes);
     startSigners();
     for (Step step : site.scenario().steps()) {
       for (int turn = 0; turn < step.times(); turn++) {
@@ -236,6 +237,7 @@ public final class Host implements AutoCloseable {
         activities) {
       Activities.onAll(nodes, LiveNode::shutDown);
       signers.forEach(LiveSigner::shutDown);
+      Activities.onAll(signers, LiveSigner::recordLogs);
       for (LiveNode node : nodes) {
         keepLogTail(node);
       }
@@ -269,7 +271,7 @@ public final class Host implements AutoCloseable {
     Collections.shuffle(all, site.plan().random("listener on " + site.host()));
     List<Address> peers =
         all.stream()
-            .filter(node -> !node.secrets().isEmpty())
+            .filter(site.plan().audible()::contains)
             .limit(site.scenario().recording().peers())
             .map(site.venue()::peer)
             .toList();

@@ -8,15 +8,18 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import kestrel.conformance.Json;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.wire.Address;
+import lab.Folders;
 import lab.network.Build;
 import lab.network.NodeProcess;
 import lab.network.SignerPlan;
@@ -30,12 +33,16 @@ import tools.jackson.databind.node.ObjectNode;
 public final class LiveSigner {
   private static final long POLL_MILLIS = 20;
 
+  /** A copy of its folder. */
+  private record Remains(long killedMillis, Path folder) {}
+
   private final Site site;
   private final List<LiveNode> nodes;
   private final Recorder record;
   private final Activities activities;
   private final SignerPlan plan;
   private final Set<LiveNode> cutOff = ConcurrentHashMap.newKeySet();
+  private final List<Remains> remains = new CopyOnWriteArrayList<>();
   private final HttpClient http = HttpClient.newHttpClient();
   private volatile @Nullable NodeProcess process;
   private volatile Build build;
@@ -130,10 +137,31 @@ public final class LiveSigner {
     }
   }
 
-  public void kill() {
+  public void kill() throws IOException {
     NodeProcess victim = running();
     process = null;
+    long nowMillis = System.currentTimeMillis();
     victim.kill();
+    Path copy = folder().resolveSibling(folder().getFileName() + "-killed-at-" + nowMillis);
+    Folders.copy(folder(), copy);
+    remains.add(new Remains(nowMillis, copy));
+  }
+
+  /** Records its logs as each kill left them. An export retires keys, so it is made of a copy. */
+  void recordLogs() throws IOException {
+    for (Remains each : remains) {
+      Path file = each.folder.resolve("history.json");
+      if (SignerPlan.export(each.folder, file).exit().join() != 0) {
+        record.problem("the signer's logs in " + each.folder + " could not be exported");
+        continue;
+      }
+      record.write(
+          Recorder.answer("signing_history", nodes.getFirst().name(), each.killedMillis)
+              .put("t", each.killedMillis)
+              .put("of_signer", true)
+              .set("history", Json.parse(Files.readString(file))));
+      Folders.delete(each.folder);
+    }
   }
 
   /** A cut is silent: bytes wait, and nothing is reset. */

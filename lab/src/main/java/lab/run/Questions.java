@@ -128,15 +128,18 @@ public record Questions(String node, RpcClient rpc, Recorder record) {
 
   /** Asks in turn, until the node fails to answer. It may be down, so that is not recorded. */
   void nonces(Collection<Key> accounts) {
-    try {
-      for (Key account : accounts) {
-        long sent = System.currentTimeMillis();
+    for (Key account : accounts) {
+      long sent = System.currentTimeMillis();
+      try {
         JsonNode next = rpc.call("system_accountNextIndex", account.toString()).join();
         ObjectNode line = Recorder.answer("nonce", node, sent).put("account", account.toString());
         record.write(line.set("next", next));
+      } catch (CompletionException e) {
+        if (RpcFailure.of(e).code() == RpcFailure.NO_ANSWER) {
+          return;
+        }
+        recordError(sent, "system_accountNextIndex", List.of(account.toString()), e);
       }
-    } catch (CompletionException unanswered) {
-      // The checker counts the transactions that it could not judge.
     }
   }
 

@@ -1,11 +1,14 @@
 package lab.run;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.BlockId;
@@ -19,13 +22,21 @@ import lab.scenario.Reads;
 /** This host's share of one stream of reads, mostly of accounts that are busy just then. */
 final class StateReader {
   private static final int RECENT_HEADS = 16;
+  private static final int READS_FOR_A_NONCE = 8;
 
   private final Host host;
   private final Reads reads;
   private final List<LiveNode> nodes;
+
+  /**
+   * Being asked for a nonce ends a node's rest (spec R1.1), so only those that take payments are.
+   */
+  private final Set<LiveNode> doors;
+
   private final int hosts;
   private final Random random;
   private final List<BlockId> heads = new ArrayList<>();
+  private long readsAtDoors;
 
   StateReader(Host host, Reads reads) {
     Plan plan = host.site().plan();
@@ -33,6 +44,10 @@ final class StateReader {
     this.host = host;
     this.reads = reads;
     this.nodes = host.nodesAmong(endpoints);
+    this.doors =
+        plan.scenario().streams().stream()
+            .flatMap(stream -> host.nodesAmong(plan.endpointsOf(stream)).stream())
+            .collect(toSet());
     this.hosts = host.site().shareOf(endpoints).of();
     this.random = plan.random("reads." + reads.name() + " on " + host.site().host());
   }
@@ -46,6 +61,11 @@ final class StateReader {
         continue;
       }
       LiveNode node = anyNode();
+      if (doors.contains(node)
+          && ++readsAtDoors % READS_FOR_A_NONCE == 0
+          && host.load().recentSender(ThreadLocalRandom.current()) instanceof Key sender) {
+        ask(node).nonce(sender);
+      }
       if (reads.explores()) {
         explore(node);
       } else if (random.nextDouble() < reads.best()) {

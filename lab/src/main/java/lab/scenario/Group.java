@@ -11,6 +11,7 @@ import lab.network.Build;
  *
  * @param ordoDrafts whether a pair's signer lists its second node first, which then drafts
  * @param twinOf a group whose keys these nodes also hold, or empty
+ * @param behind the group of sentries that are these nodes' only peers, or empty
  * @param cores those that its nodes share, as {@code taskset} lists them, or empty for all
  * @param nice how far its nodes give way to others on their cores, as {@code nice} counts it
  * @param starts whether they start with the run, rather than in a step
@@ -25,6 +26,7 @@ public record Group(
     Role role,
     int keys,
     String twinOf,
+    String behind,
     List<Integer> hosts,
     String region,
     String cores,
@@ -98,6 +100,7 @@ public record Group(
         role,
         role == Role.FULL ? 0 : in.count("keys", 1),
         in.text("twin_of", ""),
+        in.text("behind", ""),
         in.hosts("hosts"),
         in.text("region", ""),
         in.text("cores", ""),

@@ -29,6 +29,14 @@ public record Member(
     return !signer.isEmpty();
   }
 
+  public boolean isHidden() {
+    return !group.behind().isEmpty();
+  }
+
+  boolean isBehind(Member sentry) {
+    return group.behind().equals(sentry.group.name());
+  }
+
   public List<SigningKey> signers() {
     return secrets.stream().map(SigningKey::fromSeed).toList();
   }

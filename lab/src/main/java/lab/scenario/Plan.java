@@ -51,6 +51,13 @@ public final class Plan {
     if (seats() < 1 || seats() > ValidatorSet.MAX_MEMBERS) {
       throw new OperatorError("the scenario's groups must hold from 1 to 1,000 validator keys");
     }
+    for (Member node : members) {
+      if (node.isHidden()
+          && members.stream().noneMatch(other -> node.isBehind(other) && !other.isHidden())) {
+        throw new OperatorError(
+            "groups.%s.behind must name a group that is not hidden".formatted(node.group().name()));
+      }
+    }
     Set<String> earlier = new HashSet<>();
     for (Step step : scenario.steps()) {
       if (!earlier.containsAll(step.after())) {
@@ -128,12 +135,28 @@ public final class Plan {
     return kestrels.isEmpty() ? members : kestrels;
   }
 
+  /** A hidden node's sentries, or the nodes that a sentry hides. */
+  public List<Member> pinnedBy(Member node) {
+    return members.stream().filter(other -> node.isBehind(other) || other.isBehind(node)).toList();
+  }
+
+  /** The nodes at which a stranger can hear the validators: those with keys, or their sentries. */
+  public List<Member> audible() {
+    return members.stream()
+        .filter(node -> !node.isHidden() && !(node.secrets().isEmpty() && pinnedBy(node).isEmpty()))
+        .toList();
+  }
+
   /** The next node, which keeps the whole connected, and a few at random. */
   public List<Member> bootNodesOf(Member node) {
+    if (node.isHidden()) {
+      return List.of();
+    }
     List<Member> others =
         new ArrayList<>(
             members.stream()
                 .filter(other -> other.index() != node.index() && other.group().starts())
+                .filter(other -> !other.isHidden())
                 .toList());
     Stream<Member> next =
         others.stream().filter(other -> other.index() > node.index()).findFirst().stream();

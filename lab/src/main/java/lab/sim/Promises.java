@@ -61,12 +61,13 @@ final class Promises {
   private final Map<Machine, Record> records = new HashMap<>();
   private final NavigableSet<Long> forgottenSlots = new TreeSet<>();
   private final Set<Slot> forgottenSeals = new HashSet<>();
-  private final Set<Slot> excusedSeals = new HashSet<>();
+  private final Map<Slot, OpenBug> excusedSeals = new HashMap<>();
   private final Set<Slot> resealed = new HashSet<>();
   private final Set<Key> rolledBack = new HashSet<>();
   private final Set<Key> withStandby = new HashSet<>();
   private final Map<Object, Map<Turn, Ballot>> votesByHolder = new HashMap<>();
-  private final Set<Round> excusedRounds = new HashSet<>();
+  private final Map<Round, OpenBug> excusedRounds = new HashMap<>();
+  private final List<OpenBug> shown = new ArrayList<>();
   private final Set<Key> excused = new HashSet<>();
 
   Promises(Header genesis) {
@@ -102,7 +103,9 @@ final class Promises {
   /** Each slot that a lost log of this machine had sealed may be sealed once more. */
   void excuseForgottenSeals(Machine machine) {
     List<Key> keys = machine.seeds.stream().map(Signer::keyOf).toList();
-    forgottenSeals.stream().filter(seal -> keys.contains(seal.key())).forEach(excusedSeals::add);
+    forgottenSeals.stream()
+        .filter(seal -> keys.contains(seal.key()))
+        .forEach(seal -> excusedSeals.put(seal, OpenBug.LOST_LOG_TIME_GOES_BACK));
   }
 
   /** Its log and mirror are both old, so it may pass where it has forgotten a vote (S8.1). */
@@ -115,14 +118,19 @@ final class Promises {
     withStandby.add(key);
   }
 
-  /** The key may seal that slot once more. */
-  void excuse(Key key, long forgottenSlot) {
-    excusedSeals.add(new Slot(key, forgottenSlot));
+  /** If the key seals that slot once more, it is by that bug. */
+  void excuse(Key key, long forgottenSlot, OpenBug bug) {
+    excusedSeals.put(new Slot(key, forgottenSlot), bug);
   }
 
-  /** The key may vote twice there. */
-  void excuse(Key key, Position position) {
-    excusedRounds.add(new Round(key, position));
+  /** If the key votes twice there, it is by that bug. */
+  void excuse(Key key, Position position, OpenBug bug) {
+    excusedRounds.put(new Round(key, position), bug);
+  }
+
+  /** The cause of each second signature of an honest key. */
+  List<OpenBug> openBugsShown() {
+    return shown;
   }
 
   void started(Machine machine, List<SigningLog> logs) {
@@ -201,21 +209,29 @@ final class Promises {
     Ballot first = earlier.computeIfAbsent(Turn.of(vote), _ -> ballot);
     boolean mayPass = ballot.kind().isPass() && rolledBack.contains(vote.voter());
     boolean isOnly = first.target().equals(ballot.target());
-    require(isOnly || mayPass || isExcused(vote), "no double vote", who, ballot);
+    if (!isOnly && !mayPass && !excused.contains(vote.voter())) {
+      blame(
+          excusedRounds.get(new Round(vote.voter(), ballot.position())),
+          "no double vote",
+          who,
+          ballot);
+    }
   }
 
   void sealed(Object who, Key author, UnsealedHeader header) {
     Slot slot = new Slot(author, header.slot());
     UnsealedHeader earlier = seals.put(slot, header);
-    boolean isOnly = earlier == null || earlier.equals(header);
-    require(
-        isOnly || excused.contains(author) || excusedSeals.remove(slot),
-        "no double block",
-        who,
-        header);
-    if (!isOnly) {
+    if (earlier != null && !earlier.equals(header)) {
+      if (!excused.contains(author)) {
+        blame(excusedSeals.remove(slot), "no double block", who, header);
+      }
       resealed.add(slot);
     }
+  }
+
+  private void blame(@Nullable OpenBug bug, String promise, Object who, Object what) {
+    require(bug != null, promise, who, what);
+    shown.add(requireNonNull(bug));
   }
 
   /**
@@ -229,8 +245,12 @@ final class Promises {
           && held.id().equals(target)
           && consensus.statusOf(target.hash()) == BlockStatus.VALID
           && isVotable(held, persist.rounds().finalizedNumber(), consensus)) {
+        // The chain's disk lets go of a lost fork's bodies before the engine hears that it has.
+        long finalized =
+            Math.max(
+                persist.rounds().finalizedNumber(), machine.chain.checkpoint().header().number());
         boolean isKept =
-            target.number() <= persist.rounds().finalizedNumber()
+            target.number() <= finalized
                 || machine.rounds().covers(target)
                 || persist.headers().contains(held);
         require(isKept, "durable before sent", machine, vote);
@@ -366,7 +386,7 @@ final class Promises {
 
   private boolean isExcused(Vote vote) {
     return excused.contains(vote.voter())
-        || excusedRounds.contains(new Round(vote.voter(), vote.ballot().position()));
+        || excusedRounds.containsKey(new Round(vote.voter(), vote.ballot().position()));
   }
 
   /** Counted here too, so that a wrong threshold cannot vouch for itself. */

@@ -63,7 +63,7 @@ final class Rollbacks {
         && earlier.wasClockAhead
         && world.agenda.now() - earlier.atMillis < restoredMillis) {
       world.count("forgotten seals of a clock that was ahead");
-      world.promises.excuse(key, lost.slot());
+      world.promises.excuse(key, lost.slot(), OpenBug.OTHER_WAYS_TO_SIGN_TWICE);
     }
   }
 }

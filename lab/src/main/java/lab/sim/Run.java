@@ -276,6 +276,7 @@ final class Run {
   }
 
   private Outcome outcome(@Nullable String broken, String detail) {
+    world.promises.openBugsShown().forEach(bug -> world.count(bug.countName()));
     world.counts.put("finalized blocks", world.promises.chain().size() - 1L);
     world.counts.put("simulated seconds", world.agenda.now() / 1000);
     return new Outcome(

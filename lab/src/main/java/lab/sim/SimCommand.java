@@ -193,6 +193,9 @@ public final class SimCommand implements Callable<Integer> {
           "%,d broke \"%s\", first runs %s%n",
           runs.size(), promise, runs.subList(0, Math.min(runs.size(), FAILURES_SHOWN)));
     }
+    report.counts().entrySet().stream()
+        .filter(count -> count.getKey().startsWith(OpenBug.PREFIX))
+        .forEach(count -> System.out.printf("%,d %s%n", count.getValue(), count.getKey()));
     System.out.printf("%,d runs, %,d violations%n", report.runs(), report.violations());
   }
 }

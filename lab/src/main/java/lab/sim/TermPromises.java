@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import kestrel.crypto.Key;
+import kestrel.engine.consensus.Consensus;
 import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.Tenure;
 import kestrel.protocol.block.Block;
@@ -17,11 +18,13 @@ import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningRequest;
 import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Beat;
+import kestrel.signer.Signer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Two admitted processes never vote in one round, nor seal on one parent. That leaves twins only
- * the ways to sign twice that no design can close, and those alone are excused here.
+ * the ways to sign twice of two open bugs, which are counted under their names.
  *
  * <p>A pair's process is its signer, and its nodes are judged by their wishes, signed or not.
  */
@@ -33,8 +36,10 @@ final class TermPromises {
 
   /**
    * @param admission null if the process went by its log's word
+   * @param isBackedByLiar whether it held a traitor's heartbeat that can have kept up its lease
+   *     (S4)
    */
-  private record Act(Object process, @Nullable Admission admission) {}
+  private record Act(Object process, @Nullable Admission admission, boolean isBackedByLiar) {}
 
   /** A machine or signer was admitted by that claim, with F at that number. */
   private record Tenancy(Object holder, Claim term, long finalized) {}
@@ -164,7 +169,7 @@ final class TermPromises {
     if (node.machine.role == Scenario.Role.TWIN) {
       singleNodesVotes.add(new Place(key, ballot));
     }
-    Act act = new Act(process, admissions.get(own));
+    Act act = new Act(process, admissions.get(own), false);
     for (Act other : rivalsOf(act, new Place(key, ballot.position()))) {
       Promises.require(
           act.admission == null || other.admission == null,
@@ -172,7 +177,7 @@ final class TermPromises {
           node.machine,
           ballot);
       if (outOfEarshot.contains(key)) {
-        world.promises.excuse(key, ballot.position());
+        world.promises.excuse(key, ballot.position(), OpenBug.TWIN_HEARD_TOO_LATE);
       }
     }
   }
@@ -180,7 +185,11 @@ final class TermPromises {
   private void sealed(SimulatedNode node, Object process, Key key, UnsealedHeader header) {
     boolean isAdmitted =
         stateOf(node, key) instanceof KeyState state && state.tenure() == Tenure.ADMITTED;
-    Act act = new Act(process, isAdmitted ? admissions.get(new KeyOn(node, key)) : null);
+    Act act =
+        new Act(
+            process,
+            isAdmitted ? admissions.get(new KeyOn(node, key)) : null,
+            isBackedByLiar(node));
     for (Act other : rivalsOf(act, new Place(key, header.parentHash()))) {
       Promises.require(
           act.admission == null || other.admission == null,
@@ -189,22 +198,36 @@ final class TermPromises {
           header);
     }
     for (Act other : rivalsOf(act, new Place(key, header.slot()))) {
-      if (outOfEarshot.contains(key) && excuseOf(act, other) instanceof String excuse) {
-        world.count("twins' drafts for one slot, " + excuse);
-        world.promises.excuse(key, header.slot());
+      if (outOfEarshot.contains(key) && bugOf(act, other) instanceof OpenBug bug) {
+        world.count("twins' drafts for one slot");
+        world.promises.excuse(key, header.slot(), bug);
       }
     }
   }
 
-  private @Nullable String excuseOf(Act one, Act other) {
+  private static @Nullable OpenBug bugOf(Act one, Act other) {
     if (one.admission == null || other.admission == null) {
-      return "on a log's word";
+      return OpenBug.TWIN_HEARD_TOO_LATE;
     }
     boolean isOneLater = one.admission.term.isGreaterThan(other.admission.term);
     if ((isOneLater ? one.admission : other.admission).hadResumed) {
-      return "on a log's word";
+      return OpenBug.TWIN_HEARD_TOO_LATE;
     }
-    return world.machinesOf(Scenario.Role.TRAITOR).isEmpty() ? null : "beside a liar";
+    Act replaced = isOneLater ? other : one;
+    return replaced.isBackedByLiar ? OpenBug.FAILOVER : null;
+  }
+
+  private boolean isBackedByLiar(SimulatedNode node) {
+    Consensus consensus = node.engine.consensus();
+    List<Key> liars =
+        world.machinesOf(Scenario.Role.TRAITOR).stream()
+            .map(machine -> Signer.keyOf(machine.seeds.getFirst()))
+            .toList();
+    return consensus.heldHeartbeats().stream()
+        .anyMatch(held ->
+            liars.contains(held.member())
+                && held.beat().standing() != Beat.Standing.UNTRUSTED
+                && held.beat().position().equals(consensus.position()));
   }
 
   /** Records the act, and gives those of other processes in its place. */

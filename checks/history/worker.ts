@@ -1,18 +1,25 @@
-// One of the threads that threads.ts starts.
+// One of the processes that workers.ts starts. Its argument is the number of its job.
 
-import { parentPort, workerData } from "node:worker_threads";
+import { readFileSync } from "node:fs";
+import { deserialize } from "node:v8";
 import { isGenuine, readGenesis, readJustification } from "./formats.js";
 import { precommitsOf } from "./justifications.js";
 import { Skimmer } from "./ledger/skim.js";
-import { bufferOf, unpack } from "./packed.js";
+import { unpack } from "./packed.js";
 import { firstState, judgeFirst, judgeFrom, type Outcome } from "./replay.js";
 import { Cursor, type Hex, unhex } from "./scale.js";
-import type { Job } from "./threads.js";
+import type { Job, Work } from "./workers.js";
 
-const job: Job = workerData;
+const [file, index] = process.argv.slice(2);
+const work: Work = deserialize(readFileSync(file));
+const job = work.jobs[Number(index)];
 
-parentPort!.postMessage({ genuine: job.justifications.map(isWhollyGenuine) });
-parentPort!.postMessage({ outcomes: judgeStretch() });
+await tell({ genuine: job.justifications.map(isWhollyGenuine) });
+await tell({ outcomes: judgeStretch() });
+
+function tell(message: object): Promise<unknown> {
+  return new Promise((sent) => process.send!(message, sent));
+}
 
 function isWhollyGenuine({ bytes, set }: Job["justifications"][0]): boolean {
   const justification = Cursor.decode(unhex(bytes), readJustification);
@@ -21,7 +28,7 @@ function isWhollyGenuine({ bytes, set }: Job["justifications"][0]): boolean {
 
 /** Gives nothing below a block that has no state, where the verdicts follow from that block's. */
 function judgeStretch(): Map<Hex, Outcome> {
-  const genesis = Cursor.decode(bufferOf(job.genesis), readGenesis)!;
+  const genesis = Cursor.decode(work.genesis, readGenesis)!;
   const { hash } = genesis.header;
   const lookupsAt = (block: Hex) => job.lookups.get(block)!;
   const first = firstState(genesis);
