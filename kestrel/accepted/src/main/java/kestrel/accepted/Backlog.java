@@ -38,6 +38,7 @@ final class Backlog {
   private final Deque<Unfinalized> unfinalized = new ArrayDeque<>();
   private final Deque<PaceAt> lately = new ArrayDeque<>();
   private final Pace pace;
+  private long expiringThatPay;
   private long placesInBlocks;
   private long transactions;
   private double bestPace;
@@ -69,6 +70,7 @@ final class Backlog {
     ready.change(entry.readySince(), places);
     if (entry.lastBlock != Validity.Valid.NO_EXPIRY) {
       expiring.change(entry.readySince(), places);
+      expiringThatPay += entry.wasNextWhenReady() ? places : 0;
     }
     transactions += by;
   }
@@ -104,6 +106,11 @@ final class Backlog {
 
   long places() {
     return ready.total() + placesInBlocks;
+  }
+
+  /** The places of the expiring, without those that an earlier one may leave unable to pay. */
+  long expiringThatPay() {
+    return expiringThatPay;
   }
 
   long transactions() {

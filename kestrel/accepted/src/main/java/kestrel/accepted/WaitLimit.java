@@ -86,7 +86,9 @@ public final class WaitLimit {
     if (!refuses) {
       return true;
     }
-    boolean isLong = isLong(backlog.ready.ageAt(head), backlog.places(), soonMillis);
+    boolean isLong =
+        !isTrifle(backlog.places() + passing)
+            && waitMillis(backlog.ready, backlog.places(), head) >= soonMillis;
     if (isLong) {
       longAtMillis = wallMillis.getAsLong();
     }
@@ -94,7 +96,8 @@ public final class WaitLimit {
       return false;
     }
     AgedPlaces own = waiting.getOrDefault(address, NOTHING);
-    if (isLong(backlog.expiring.ageAt(head), backlog.expiring.total(), lateMillis)) {
+    if (!isTrifle(backlog.expiring.total() + passing)
+        && waitMillis(backlog.expiring, backlog.expiringThatPay(), head) >= lateMillis) {
       return isLight(own) && isTrifle(takenAtThisHead + passing);
     }
     return isLight(own)
@@ -105,9 +108,9 @@ public final class WaitLimit {
     return ageBlocks * params.slotMillis() + places / placesPerMilli;
   }
 
-  private boolean isLong(long ageBlocks, long places, long limitMillis) {
-    return !isTrifle(places + passing)
-        && waitMillis(ageBlocks, places + passing, backlog.placesPerMilli()) >= limitMillis;
+  /** For one of the network's queues. */
+  private double waitMillis(AgedPlaces queue, long places, long head) {
+    return waitMillis(queue.ageAt(head), places + passing, backlog.placesPerMilli());
   }
 
   /** Its payments outrank the backlog, or it sends fewer than it is served. */

@@ -202,6 +202,26 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void lightAddressesAreRefusedOnceHeavyOnesWouldExpireButNotForARunThatMayNeverPay() {
+    chain.lastBlock = 64;
+    IntStream.range(0, 100).forEach(nonce -> offerHeavy(sentBy(WALLET, nonce, 0)));
+    IntStream.range(0, 2 * FLOODERS)
+        .forEach(i -> assertThat(submit(ofFlood(i), "wallet " + i).isTaken()).isTrue());
+    finalize(fill(BLOCK));
+
+    IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 2, 0)));
+    assertThat(
+            IntStream.range(0, 2 * FLOODERS)
+                .takeWhile(i -> submit(ofFlood(3 * FLOODERS + i), "wallet " + i).isTaken()))
+        .hasSize(BLOCK / 16);
+  }
+
+  private void offerHeavy(Transaction transaction) {
+    chain.weights.put(transaction, 1_000_000_000L);
+    offer(transaction);
+  }
+
+  @Test
   void whatNoBlockTakesKeepsNobodyOutForGood() {
     offer(sentBy(WALLET, 0, 0));
     finalizeEmptyBlocks(10);
