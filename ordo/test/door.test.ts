@@ -141,6 +141,15 @@ test("once what expires has waited LATE, only light addresses pass, and only a l
   assert.equal(tills(), 2000 / 16);
 });
 
+test("one sender's heavy run does not make the expiring long, as many senders' would", (context) => {
+  const { send, submit, fresh } = start(context);
+  const tills = () => fresh(300).filter((it) => send(it, it)).length;
+  submit(...run("heavy", 0, 260).map((it) => `${it} 4000 100`));
+  assert.equal(tills(), 300);
+  submit(...fresh(260).map((it) => `${it} 0 4000 100`));
+  assert.equal(tills(), 0);
+});
+
 test("an era must outlast the ready places twice, and LATE and 8 blocks while the node is crowded", (context) => {
   const { send, submit, fresh, node, wait, pool } = start(context);
   const passes = (blocksLeft: number) => {

@@ -91,20 +91,19 @@ export class Door {
 
   /** The guide's five lines. */
   private hasTimeFor(transaction: Transaction, address: string, queuedMillis: number): boolean {
-    const { ready, expiring } = this.node.pool.queues;
     const { T, U } = this.node.consensus.slots;
-    const isBacklogLong = this.isLong(ready, SOON, this.paces.unfinalizedPlaces);
+    const { isBacklogLong } = this;
     if (isBacklogLong) this.longMillis = performance.now();
     const isCrowded = performance.now() < this.longMillis + this.millisOf(LATE);
     const own = this.waiting.get(address);
     const isLight = !own || (this.waiting.size <= FEW_ADDRESSES && own.places < SHORT_RUN);
     if (this.isEraTooShort(transaction, isCrowded)) return false;
-    if (this.isLong(expiring, LATE)) return isLight && this.takenPlaces < this.littlePlaces;
+    if (this.areExpiringLong) return isLight && this.takenPlaces < this.littlePlaces;
     if (isLight) return true;
     // This node's own intake is then the limit, and no backlog would show it.
     if (queuedMillis > (isCrowded ? T / 4 : U) && !this.hasTimeForLate()) return false;
     if (!isBacklogLong) return true;
-    return this.waitMillis(own, this.paces.ofAddress(address)) < this.millisOf(SOON);
+    return this.waitMillis(own, own.places, this.paces.ofAddress(address)) < this.millisOf(SOON);
   }
 
   private get littlePlaces(): number {
@@ -115,16 +114,25 @@ export class Door {
     return units * this.node.consensus.slots.U + slots * this.node.consensus.slots.millis;
   }
 
-  private waitMillis(queue: Queue, pace: number, morePlaces = 0): number {
+  private waitMillis(queue: Queue, places: number, pace: number): number {
     const { consensus, told } = this.node;
-    const ageMillis = queue.ageInBlocks(told.head.number) * consensus.slots.millis;
-    return ageMillis + (queue.places + morePlaces) / pace;
+    return queue.ageInBlocks(told.head.number) * consensus.slots.millis + places / pace;
   }
 
-  /** For one of the network's queues. */
-  private isLong(queue: Queue, limit: typeof SOON, morePlaces = 0): boolean {
-    if (queue.places + morePlaces < this.littlePlaces) return false;
-    return this.waitMillis(queue, this.paces.ofNetwork, morePlaces) >= this.millisOf(limit);
+  private get isBacklogLong(): boolean {
+    const { ready } = this.node.pool.queues;
+    const places = ready.places + this.paces.unfinalizedPlaces;
+    if (places < this.littlePlaces) return false;
+    return this.waitMillis(ready, places, this.paces.ofNetwork) >= this.millisOf(SOON);
+  }
+
+  private get areExpiringLong(): boolean {
+    const { queues, expiringNextPlaces } = this.node.pool;
+    if (queues.expiring.places < this.littlePlaces) return false;
+    return (
+      this.waitMillis(queues.expiring, expiringNextPlaces, this.paces.ofNetwork) >=
+      this.millisOf(LATE)
+    );
   }
 
   private isEraTooShort(transaction: Transaction, isCrowded: boolean): boolean {

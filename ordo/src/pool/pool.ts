@@ -52,6 +52,8 @@ export interface Entry {
   readonly places: number;
   /** The head's number when it last became ready. */
   since: number;
+  /** It was its sender's next then. */
+  wasNext: boolean;
   /** How many came to the pool before it. */
   readonly arrival: number;
   readonly pooledMillis: number;
@@ -101,6 +103,8 @@ export class Pool extends EventEmitter<{
   readyCount = 0;
   /** Those that are ready, and those of them that have a last block (R5.1). */
   readonly queues = { ready: new Queue(), expiring: new Queue() };
+  /** Of those of the expiring that were next. The rest of a run may never be paid for. */
+  expiringNextPlaces = 0;
   /** That of the record for this sender and nonce, pooled or not (R5). */
   leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
@@ -336,6 +340,7 @@ export class Pool extends EventEmitter<{
       lastBlock,
       places: result.places ?? this.chain.placesOf(this.head, transaction),
       since: 0,
+      wasNext: false,
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
@@ -452,7 +457,9 @@ export class Pool extends EventEmitter<{
   private countReady(entry: Entry, change: 1 | -1): void {
     this.readyCount += change;
     this.queues.ready.count(entry, change);
-    if (entry.lastBlock < Infinity) this.queues.expiring.count(entry, change);
+    if (entry.lastBlock === Infinity) return;
+    this.queues.expiring.count(entry, change);
+    if (entry.wasNext) this.expiringNextPlaces += change * entry.places;
   }
 
   private noteChange(account: Account): void {
@@ -478,7 +485,10 @@ export class Pool extends EventEmitter<{
       const hasChanged = (rank === NOT_READY) !== (entry.rank === NOT_READY);
       entry.rank = rank;
       if (!hasChanged) continue;
-      if (rank !== NOT_READY) entry.since = this.head.number;
+      if (rank !== NOT_READY) {
+        entry.since = this.head.number;
+        entry.wasNext = entry.nonce === account.nonce;
+      }
       this.countReady(entry, rank === NOT_READY ? -1 : 1);
       this.emit("status", entry.hash, statusOf(entry), entry);
     }
