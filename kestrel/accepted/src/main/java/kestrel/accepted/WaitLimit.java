@@ -96,8 +96,7 @@ public final class WaitLimit {
       return false;
     }
     AgedPlaces own = waiting.getOrDefault(address, NOTHING);
-    if (!isTrifle(backlog.expiring.total() + passing)
-        && waitMillis(backlog.expiring, backlog.expiringThatPay(), head) >= lateMillis) {
+    if (wouldExpire(head)) {
       return isLight(own) && isTrifle(takenAtThisHead + passing);
     }
     return isLight(own)
@@ -111,6 +110,15 @@ public final class WaitLimit {
   /** For one of the network's queues. */
   private double waitMillis(AgedPlaces queue, long places, long head) {
     return waitMillis(queue.ageAt(head), places + passing, backlog.placesPerMilli());
+  }
+
+  /** A run that never pays costs one fee, and so counts only once blocks have proved to be full. */
+  private boolean wouldExpire(long head) {
+    AgedPlaces expiring = backlog.expiring;
+    boolean hasAged = expiring.ageAt(head) * params.slotMillis() >= soonMillis;
+    long places = hasAged ? expiring.total() : backlog.expiringThatPay();
+    return !isTrifle(expiring.total() + passing)
+        && waitMillis(expiring, places, head) >= lateMillis;
   }
 
   /** Its payments outrank the backlog, or it sends fewer than it is served. */
