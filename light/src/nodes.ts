@@ -1,7 +1,15 @@
 // Several nodes of one chain, of which one is asked for as long as it answers.
 
 import { demand } from "./bytes.js";
-import { HttpWire, NodeError, SocketWire, type WebSocketClass, type Wire } from "./wire.js";
+import {
+  HttpWire,
+  NodeError,
+  type Request,
+  SocketWire,
+  type WebSocketClass,
+  type Wire,
+  WRONG_CHAIN,
+} from "./wire.js";
 
 export interface NodeOptions {
   genesisHash: string;
@@ -15,20 +23,24 @@ export interface NodeOptions {
   onTrouble?: (node: string, error: Error) => void;
 }
 
-export type Call = (method: string, ...params: unknown[]) => Promise<any>;
+/** As a wire's. */
+export type Send = (...requests: Request[]) => Promise<any>;
 
 const PATIENCE_MILLIS = 10_000;
 const [FIRST_PAUSE_MILLIS, LAST_PAUSE_MILLIS] = [50, 2000];
 
-/** No room, catching up, diverged, behind, not confirmed, a set forgotten, and too many calls. */
-const PASSING = [1016, 4001, 4004, 4005, 4006, 4008, -32005];
-const WRONG_CHAIN = -1;
+/**
+ * Refused, outbid, beaten, and a wrong request or parameter. Any other code, such as a gateway's
+ * own, may follow a payment that ran.
+ */
+const LASTING = [1010, 1014, 4007, -32600, -32602];
 /** Another node may have that history, method or chain, but this one will not. */
 const LACKING = [4002, -32601, -32603, WRONG_CHAIN];
 
 interface Connection {
   wire: Wire;
-  checked?: Promise<void>;
+  /** Since when it has brought nothing but refusals. */
+  refusingSince?: number;
 }
 
 export class Nodes {
@@ -50,7 +62,7 @@ export class Nodes {
   }
 
   /** The work must be safe to repeat. It ends only with an answer, a lasting error or the signal. */
-  async attempt<T>(work: (call: Call) => Promise<T>, signal?: AbortSignal): Promise<T> {
+  async attempt<T>(work: (send: Send) => Promise<T>, signal?: AbortSignal): Promise<T> {
     const { nodes, onTrouble } = this.options;
     const lacking = new Map<number, NodeError>();
     let index = this.current;
@@ -59,8 +71,8 @@ export class Nodes {
       demand(!this.isClosed, "the client is closed");
       let millis = 0;
       try {
-        const call: Call = (method, ...params) => this.call(nodes[index], method, params);
-        const answer = await unlessAborted(work(call), signal);
+        const send: Send = (...requests) => this.send(nodes[index], requests);
+        const answer = await unlessAborted(work(send), signal);
         this.current = index;
         return answer;
       } catch (error: any) {
@@ -69,7 +81,7 @@ export class Nodes {
           lacking.set(index, error);
           const all = [...lacking.values()];
           if (all.length === nodes.length) throw all.find(({ code }) => code === 4002) ?? error;
-        } else if (error instanceof NodeError && !PASSING.includes(error.code)) {
+        } else if (error instanceof NodeError && LASTING.includes(error.code)) {
           throw error;
         }
         if (!this.isClosed) onTrouble?.(nodes[index], error);
@@ -85,37 +97,47 @@ export class Nodes {
     }
   }
 
-  /** The genesis is asked for beside a connection's first call, so that it costs no round trip. */
-  private async call(url: string, method: string, params: unknown[]): Promise<unknown> {
-    const connection = this.connectionTo(url);
-    connection.checked ??= this.check(connection.wire, url).catch((error) => {
-      connection.checked = undefined;
-      throw error;
-    });
-    const [checked, answer] = await Promise.allSettled([
-      connection.checked,
-      connection.wire.call(method, params),
-    ]);
-    if (checked.status === "rejected") throw checked.reason;
-    if (answer.status === "rejected") throw answer.reason;
-    return answer.value;
+  /** Asks each node but the present one once, and gives the answers that come. */
+  async askOthers(request: Request, signal?: AbortSignal): Promise<any[]> {
+    const { nodes, onTrouble } = this.options;
+    const asked = nodes
+      .filter((_, index) => index !== this.current)
+      .map((url) =>
+        this.send(url, [request]).then(
+          (answer) => [answer],
+          (error) => (onTrouble?.(url, error), []),
+        ),
+      );
+    return (await unlessAborted(Promise.all(asked), signal)).flat();
   }
 
-  private async check(wire: Wire, url: string): Promise<void> {
-    const genesis = await wire.call("chain_getBlockHash", [0]);
-    if (genesis !== this.options.genesisHash.toLowerCase()) {
-      throw new NodeError(WRONG_CHAIN, `${url} follows another chain`, genesis);
+  /** A connection that only refuses is ended, since a balancer may lead the next one elsewhere. */
+  private async send(url: string, requests: Request[]): Promise<unknown> {
+    const connection = this.connectionTo(url);
+    try {
+      const answer = await connection.wire.send(requests);
+      connection.refusingSince = undefined;
+      return answer;
+    } catch (error) {
+      if (error instanceof NodeError && !LASTING.includes(error.code)) {
+        const since = (connection.refusingSince ??= performance.now());
+        if (performance.now() - since >= this.patienceMillis) connection.wire.close();
+      }
+      throw error;
     }
+  }
+
+  private get patienceMillis(): number {
+    return this.options.patienceMillis ?? PATIENCE_MILLIS;
   }
 
   private connectionTo(url: string): Connection {
     demand(!this.isClosed, "the client is closed");
     let connection = this.connections.get(url);
     if (!connection || connection.wire.hasEnded) {
-      const { patienceMillis = PATIENCE_MILLIS, WebSocket } = this.options;
-      const wire = url.startsWith("ws")
-        ? new SocketWire(url, patienceMillis, WebSocket!)
-        : new HttpWire(url, patienceMillis);
+      const { genesisHash, WebSocket } = this.options;
+      const to = { url, genesisHash, patienceMillis: this.patienceMillis };
+      const wire = url.startsWith("ws") ? new SocketWire(to, WebSocket!) : new HttpWire(to);
       this.connections.set(url, (connection = { wire }));
     }
     return connection;

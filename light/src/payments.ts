@@ -1,13 +1,11 @@
 // Receipts and feeds (R6), from nodes that are believed.
 
 import { demand } from "./bytes.js";
-import { type Call, type NodeOptions, Nodes } from "./nodes.js";
-import { NodeError } from "./wire.js";
+import { Followed } from "./followed.js";
+import { type NodeOptions, Nodes } from "./nodes.js";
+import type { Request } from "./wire.js";
 
-const MAX_SOURCES = 128;
-const MAX_SET_ACCOUNTS = 10_000;
 const STILL_PAUSE_MILLIS = 200;
-const UNKNOWN_SET = 4008;
 
 export interface BlockName {
   hash: string;
@@ -69,7 +67,7 @@ export class PaymentClient {
    * to repeat with the same bytes. Error 4007 says that another transaction has used the nonce.
    */
   pay(signed: string, { signal }: Ending = {}): Promise<Receipt> {
-    return this.nodes.attempt((call) => call("tessera_submitAndWait", signed), signal);
+    return this.ask(["tessera_submitAndWait", signed], signal);
   }
 
   /** A null receipt says only that the blocks which were searched do not hold it. */
@@ -77,7 +75,7 @@ export class PaymentClient {
     hash: string,
     { signal }: Ending = {},
   ): Promise<{ searchedFrom: number; searchedTo: number; receipt: Receipt | null }> {
-    return this.nodes.attempt((call) => call("tessera_receipt", hash), signal);
+    return this.find(["tessera_receipt", hash], (it) => it.searchedTo - it.searchedFrom, signal);
   }
 
   /** A null receipt says that the nonce is unused at that block. */
@@ -86,16 +84,20 @@ export class PaymentClient {
     nonce: number,
     { signal }: Ending = {},
   ): Promise<{ finalized: BlockName; receipt: Receipt | null }> {
-    return this.nodes.attempt((call) => call("tessera_receiptByNonce", account, nonce), signal);
+    return this.find(
+      ["tessera_receiptByNonce", account, nonce],
+      (it) => it.finalized.number,
+      signal,
+    );
   }
 
   nextNonce(account: string, { signal }: Ending = {}): Promise<number> {
-    return this.nodes.attempt((call) => call("system_accountNextIndex", account), signal);
+    return this.ask(["system_accountNextIndex", account], signal);
   }
 
   /** The cursor just after the last finalized block. */
   async present({ signal }: Ending = {}): Promise<string> {
-    return (await this.nodes.attempt((call) => call("tessera_events", []), signal)).next;
+    return (await this.ask(["tessera_events", []], signal)).next;
   }
 
   /**
@@ -108,10 +110,13 @@ export class PaymentClient {
     { signal }: Ending = {},
   ): AsyncGenerator<Page, never> {
     demand(Array.isArray(accounts), "accounts must be an array");
-    demand(["string", "number"].includes(typeof from), "a feed needs a cursor or a block's number");
+    demand(
+      typeof from === "string" ? /^\d+-\d+$/.test(from) : Number.isSafeInteger(from) && from >= 0,
+      `a feed needs a cursor or a block's number, and not ${from}`,
+    );
     const followed = new Followed(accounts);
     for (let cursor = from; ;) {
-      const page = await this.nodes.attempt((call) => followed.page(call, cursor), signal);
+      const page = await this.nodes.attempt((send) => followed.page(send, cursor), signal);
       const isStill = page.next === cursor;
       cursor = page.next;
       yield page;
@@ -123,41 +128,20 @@ export class PaymentClient {
   close(): void {
     this.nodes.close();
   }
-}
 
-/** A few accounts go with each call. More are defined as sets, on each node that lacks them. */
-class Followed {
-  private readonly sets: string[][] = [];
-  private sources?: string[];
-
-  constructor(accounts: string[]) {
-    const most = MAX_SOURCES * MAX_SET_ACCOUNTS;
-    demand(accounts.length <= most, `a feed follows at most ${most} accounts`);
-    if (accounts.length <= MAX_SOURCES) this.sources = [...accounts];
-    for (let at = 0; !this.sources && at < accounts.length; at += MAX_SET_ACCOUNTS) {
-      this.sets.push(accounts.slice(at, at + MAX_SET_ACCOUNTS));
-    }
+  private ask(request: Request, signal?: AbortSignal): Promise<any> {
+    return this.nodes.attempt((send) => send(request), signal);
   }
 
-  async page(call: Call, cursor: string | number): Promise<Page> {
-    const sources = (this.sources ??= await define(call, this.sets));
-    try {
-      return await call("tessera_events", sources, cursor);
-    } catch (error) {
-      if (!(error instanceof NodeError && error.code === UNKNOWN_SET)) throw error;
-      const missing = error.data as string[];
-      await define(
-        call,
-        this.sets.filter((_, index) => missing.includes(sources[index])),
-      );
-      return call("tessera_events", sources, cursor);
-    }
+  /** A node that lags, or lacks old blocks, may miss a receipt. So a null is put to the others. */
+  private async find<T extends { receipt: Receipt | null }>(
+    request: Request,
+    reachOf: (answer: T) => number,
+    signal?: AbortSignal,
+  ): Promise<T> {
+    const first: T = await this.ask(request, signal);
+    if (first.receipt) return first;
+    const all: T[] = [first, ...(await this.nodes.askOthers(request, signal))];
+    return all.find(({ receipt }) => receipt) ?? all.sort((a, b) => reachOf(b) - reachOf(a))[0];
   }
-}
-
-/** One at a time, so that a slow link has the client's whole patience for each. */
-async function define(call: Call, sets: string[][]): Promise<string[]> {
-  const ids = [];
-  for (const set of sets) ids.push(await call("tessera_accountSet", set));
-  return ids;
 }

@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { fromHex, hashOf } from "../src/bytes.js";
 import { ed25519Signer, PaymentClient, signCall, transfer } from "../src/index.js";
 
 const GENESIS = `0x${"11".repeat(32)}`;
@@ -15,23 +16,58 @@ const refusal = (code: number, data?: unknown) => ({ error: { code, message: "no
 /** Gives the reply, or nothing so as to hang. */
 type Script = (method: string, params: any[]) => object | undefined;
 
-async function clientOf(t: TestContext, ...scripts: (Script | [Script, genesis: string])[]) {
-  const nodes = [];
-  for (const each of scripts) {
-    const [script, genesis] = Array.isArray(each) ? each : [each, GENESIS];
-    const server = createServer(async (request, response) => {
-      const { method, params } = (await json(request)) as any;
+type Node = Script | [Script, genesis: string];
+
+/** An address at which a balancer takes these nodes in turn. */
+async function addressOf(t: TestContext, ...nodes: Node[]) {
+  let turn = 0;
+  const server = createServer(async (request, response) => {
+    const node = nodes[turn++ % nodes.length];
+    const [script, genesis] = Array.isArray(node) ? node : [node, GENESIS];
+    const body = (await json(request)) as any;
+    const replies = [body].flat().map(({ id, method, params }) => {
       const reply = method === "chain_getBlockHash" ? { result: genesis } : script(method, params);
-      if (reply) response.end(JSON.stringify(reply));
+      return reply && { id, ...reply };
     });
-    await once(server.listen(0, "127.0.0.1"), "listening");
-    t.after(() => server.close().closeAllConnections());
-    nodes.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
-  }
-  const client = new PaymentClient({ genesisHash: GENESIS, nodes, patienceMillis: 1000 });
+    if (!replies.every(Boolean)) return;
+    response.end(JSON.stringify(Array.isArray(body) ? replies : replies[0]));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+function clientAt(t: TestContext, nodes: string[], WebSocket?: any) {
+  const client = new PaymentClient({
+    genesisHash: GENESIS,
+    nodes,
+    WebSocket,
+    patienceMillis: 1000,
+  });
   t.after(() => client.close());
   return client;
 }
+
+const clientOf = async (t: TestContext, ...nodes: Node[]) =>
+  clientAt(t, await Promise.all(nodes.map((node) => addressOf(t, node))));
+
+const accountsUpTo = (length: number) =>
+  Array.from({ length }, (_, index) => `0x${index.toString(16).padStart(64, "0")}`);
+const setOf = (accounts: string[]) =>
+  `set:${hashOf(fromHex(`0x${accounts.map((it) => it.slice(2)).join("")}`))}`;
+
+/** A node that has a page only at this cursor. It notes each set that it is sent. */
+function feedNode(cursor: unknown, next: string, defined: string[] = []): Script {
+  return (method, [list, from]) => {
+    if (method === "tessera_accountSet")
+      return (defined.push(setOf(list)), { result: setOf(list) });
+    const missing = list.filter((id: string) => !defined.includes(id));
+    if (missing.length > 0) return refusal(4008, missing);
+    return from === cursor ? { result: { events: list, next } } : refusal(4005);
+  };
+}
+
+const soon = () => ({ signal: AbortSignal.timeout(60_000) });
 
 test("a payment goes past nodes that hang, lag, lack the history or follow another chain", async (t) => {
   const client = await clientOf(
@@ -66,19 +102,70 @@ test("a lasting refusal is thrown at once, and a signal ends the tries", async (
 });
 
 test("a feed takes its cursor and its sets along to the next node", async (t) => {
-  const accounts = Array.from({ length: 10_001 }, (_, index) => String(index));
-  const nodeFor = (cursor: unknown, next: string): Script => {
-    const known = new Set<string>();
-    return (method, [list, from]) => {
-      if (method === "tessera_accountSet") return (known.add(list[0]), { result: list[0] });
-      const missing = list.filter((id: string) => !known.has(id));
-      if (missing.length > 0) return refusal(4008, missing);
-      return from === cursor ? { result: { events: list, next } } : refusal(4005);
-    };
-  };
-  const feed = (await clientOf(t, nodeFor(1, "5-2"), nodeFor("5-2", "6-0"))).feed(accounts, 1);
-  assert.deepEqual((await feed.next()).value, { events: ["0", "10000"], next: "5-2" });
-  assert.deepEqual((await feed.next()).value, { events: ["0", "10000"], next: "6-0" });
+  const accounts = accountsUpTo(10_001);
+  const events = [setOf(accounts.slice(0, -1)), setOf(accounts.slice(-1))];
+  const feed = (await clientOf(t, feedNode(1, "5-2"), feedNode("5-2", "6-0"))).feed(accounts, 1);
+  assert.deepEqual((await feed.next()).value, { events, next: "5-2" });
+  assert.deepEqual((await feed.next()).value, { events, next: "6-0" });
+});
+
+test("a feed with one more account sends only its last set", async (t) => {
+  const defined: string[] = [];
+  const client = await clientOf(t, feedNode(1, "2-0", defined));
+  await client.feed(accountsUpTo(20_001), 1).next();
+  await client.feed(accountsUpTo(20_002), 1).next();
+  assert.deepEqual(defined.slice(3), [setOf(accountsUpTo(20_002).slice(-2))]);
+});
+
+test("a feed gets its sets to nodes that a balancer takes in turn", async (t) => {
+  const balancer = await addressOf(t, ...[1, 2, 3].map(() => feedNode(1, "2-0")));
+  const feed = clientAt(t, [balancer]).feed(accountsUpTo(20_001), 1, soon());
+  assert.equal((await feed.next()).value.next, "2-0");
+});
+
+test("over HTTP no answer of another chain is taken, whichever request reaches it", async (t) => {
+  const stranger: Node = [() => ({ result: 999 }), `0x${"22".repeat(32)}`];
+  const sound = () => ({ result: 1 });
+  const client = clientAt(t, [
+    await addressOf(t, sound, sound, stranger),
+    await addressOf(t, sound),
+  ]);
+  for (let call = 0; call < 6; call++) assert.equal(await client.nextNonce(GENESIS), 1);
+});
+
+test("a receipt that one node lacks is sought at the others", async (t) => {
+  const searched = (searchedFrom: number, receipt: unknown) => () => ({
+    result: { searchedFrom, searchedTo: 90, receipt },
+  });
+  const [joined, down] = [searched(51, null), () => refusal(4001)];
+  const found = await clientOf(t, joined, down, searched(1, RECEIPT.result));
+  assert.deepEqual((await found.receipt(GENESIS)).receipt, RECEIPT.result);
+  const absent = await clientOf(t, joined, down, searched(1, null));
+  assert.deepEqual(await absent.receipt(GENESIS), searched(1, null)().result);
+});
+
+test("a gateway's own error is no verdict on a payment", async (t) => {
+  const replies = [refusal(-32000), RECEIPT];
+  assert.deepEqual(await (await clientOf(t, () => replies.shift())).pay("0x00"), RECEIPT.result);
+});
+
+test("a connection that only refuses is given up for a new one", async (t) => {
+  const replies = [refusal(4005), RECEIPT];
+  class BalancedSocket extends EventTarget {
+    readonly reply = replies.shift();
+    constructor() {
+      super();
+      setImmediate(() => this.dispatchEvent(new Event("open")));
+    }
+    send(text: string) {
+      const { id, method } = JSON.parse(text);
+      const reply = method === "chain_getBlockHash" ? { result: GENESIS } : this.reply;
+      this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify({ id, ...reply }) }));
+    }
+    close() {}
+  }
+  const client = clientAt(t, ["ws://127.0.0.1:1"], BalancedSocket);
+  assert.deepEqual(await client.pay("0x00", soon()), RECEIPT.result);
 });
 
 test("what could not be meant is refused before anything is signed or asked", async (t) => {
@@ -95,5 +182,7 @@ test("what could not be meant is refused before anything is signed or asked", as
   await assert.rejects(signCall(call, { ...terms, era }), /period/);
   assert.throws(() => new PaymentClient({ genesisHash: GENESIS, nodes: ["localhost"] }), /address/);
   const client = await clientOf(t, () => RECEIPT);
-  await assert.rejects(client.feed([], undefined as any).next(), /cursor/);
+  for (const from of [undefined as any, NaN, Infinity, -1, 1.5, "", "one"]) {
+    await assert.rejects(client.feed([], from).next(), /cursor/);
+  }
 });
