@@ -133,15 +133,16 @@ public final class KestrelNode {
     new IdentityCopy(config).save();
 
     libraries.join();
+    ClientPlaces places = ClientPlaces.inThisProcess(config.rpc().limits().connections());
     Transport transport = new Transport(identity, config.network().listen(), node::post);
     listeners.push(transport);
-    Service rpc = node.rpc();
+    Service rpc = node.rpc().withConnections(places.forPublic());
     surroundings.moreMethods().accept(rpc.methods(), node::post);
     StatusCollector status = node.collector();
     listeners.push(
         new MonitorServer(
             config.http(), rpc.access(), status::take, status.activity(), transport.traffic()));
-    Service operatorsRpc = node.operatorsRpc();
+    Service operatorsRpc = node.operatorsRpc().withConnections(places.forOperator());
     SnapshotService snapshots =
         new SnapshotService(chain.store(), config.data(), threads.executor(NodeThread.SNAPSHOT));
     listeners.push(snapshots);

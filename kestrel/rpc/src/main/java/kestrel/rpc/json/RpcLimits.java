@@ -28,6 +28,17 @@ public record RpcLimits(
         batchLength);
   }
 
+  RpcLimits withConnections(int most) {
+    return new RpcLimits(
+        most,
+        connectionsPerAddress,
+        subscriptions,
+        subscriptionsPerConnection,
+        requestBytes,
+        answerBytes,
+        batchLength);
+  }
+
   /** What one client may leave unread. It always has room for the largest answer. */
   int unreadBytes() {
     return Math.max(answerBytes, DEFAULT.answerBytes);

@@ -34,6 +34,11 @@ public record Service(
         RpcMeter.NONE);
   }
 
+  public Service withConnections(int most) {
+    return new Service(
+        methods, access, limits.withConnections(most), refusals, failures, proxies, rate, meter);
+  }
+
   void count(Refusal refusal) {
     refusals.accept(refusal);
   }
