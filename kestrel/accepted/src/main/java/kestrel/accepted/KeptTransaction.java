@@ -1,7 +1,8 @@
 package kestrel.accepted;
 
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
 import kestrel.protocol.Lineup;
@@ -61,7 +62,10 @@ final class KeptTransaction implements KnownTransaction.Kept {
   Lineup.@Nullable Place<KeptTransaction> byDeadline;
 
   private final Notices notices;
-  private final List<Consumer<TransactionStatus>> watchers = new ArrayList<>(1);
+
+  /** One client may watch it many times, and each watch ends under the pool's lock. */
+  private final Set<Consumer<TransactionStatus>> watchers = LinkedHashSet.newLinkedHashSet(1);
+
   private @Nullable TransactionStatus told;
 
   KeptTransaction(

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a till is told (R6.2, R6.3). */
@@ -91,6 +93,29 @@ class ReceiptsTest {
     network.runUntil(() -> full.durable().equals(node.durable()));
     assertThat(shop.submitAndWait(full, payment).at("/result/outcome").asString())
         .isEqualTo("succeeded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tessera_submitAndWait", "author_submitExtrinsic"})
+  void aCallEndsWhenItsClientHangsUpAndThePaymentStillRuns(String method) {
+    TestNode full = network.start();
+    network.runSlots(4);
+    node.wires().lose(_ -> true);
+    full.wires().lose(_ -> true);
+    DirectClient client = full.rpc();
+    var reply = client.begin(method, Hex.encode(shop.payment(1, payee(0), TOKEN).encode()));
+    network.runSlots(1);
+    assertThat(reply).isNotDone();
+
+    client.hangUp();
+    network.runSlots(1);
+    assertThat(reply).as("a call that holds its transaction").isDone();
+
+    node.wires().lose(_ -> false);
+    full.wires().lose(_ -> false);
+    shop.pay(shop.payment(0, payee(0), TOKEN));
+    network.runUntil(() ->
+        node.rpc().call("tessera_receiptByNonce", Ss58.of(PAYER.key()), 1).hasNonNull("receipt"));
   }
 
   @Test

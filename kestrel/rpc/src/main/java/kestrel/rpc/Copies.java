@@ -39,11 +39,11 @@ public interface Copies {
    * Gives true once the transaction is saved here and has a copy, or false once the client has
    * waited too long. It completes on a thread that may take the pool's lock.
    *
-   * @param settled completes if the transaction needs no copy after all
+   * @param settled gives the answer sooner: true if the transaction needs no copy after all
    */
   CompletableFuture<Boolean> confirm(
       Transaction transaction,
       String address,
       CompletableFuture<?> saved,
-      CompletableFuture<?> settled);
+      CompletableFuture<Boolean> settled);
 }

@@ -46,7 +46,7 @@ record PoolMethods(
    * @param told those that get 1013 (R2.2)
    */
   private record Attempt(
-      Arguments arguments, Transaction transaction, Watcher watcher, long slot, Set<Hash> told) {}
+      String address, Transaction transaction, Watcher watcher, long slot, Set<Hash> told) {}
 
   private static final int UNITS_BEHIND = 8;
 
@@ -115,11 +115,14 @@ record PoolMethods(
   private Runnable submitAndWatch(Arguments arguments, Subscription subscription) {
     Offer offer = Offer.in(arguments);
     WatchFeed feed = new WatchFeed(subscription, afterWinner);
-    offer.watcher().tellTo(feed);
+    Watcher watcher = offer.watcher();
+    watcher.tellTo(feed);
     submit(arguments, offer);
+    // A subscription is charged by its number, so it must not keep the transaction's bytes.
+    Hash hash = offer.transaction().hash();
     return () -> {
       feed.stop();
-      accepted.unwatch(offer.transaction().hash(), offer.watcher());
+      accepted.unwatch(hash, watcher);
     };
   }
 
@@ -134,8 +137,16 @@ record PoolMethods(
   /** Throws an error that is known at once, and gives any later one. The reply is not held. */
   CompletableFuture<Optional<RpcError>> submit(Arguments arguments, Offer offer, Set<Hash> told) {
     Attempt attempt =
-        new Attempt(arguments, offer.transaction(), offer.watcher(), presentSlot.getAsLong(), told);
-    return offer.judged() == null ? attempt(attempt) : conclude(attempt, offer.judged());
+        new Attempt(
+            arguments.address(),
+            offer.transaction(),
+            offer.watcher(),
+            presentSlot.getAsLong(),
+            told);
+    CompletableFuture<Optional<RpcError>> outcome =
+        offer.judged() == null ? attempt(attempt) : conclude(attempt, offer.judged());
+    arguments.ifClientLeavesBefore(outcome, offer.watcher()::abandon);
+    return outcome;
   }
 
   private CompletableFuture<Optional<RpcError>> attempt(Attempt attempt) {
@@ -160,7 +171,7 @@ record PoolMethods(
     CompletableFuture<?> restored = whenRestored();
     if (!restored.isDone()) {
       int bytes = attempt.transaction.encodedLength();
-      return held.after(restored, attempt.arguments.address(), bytes, () -> attemptAgain(attempt))
+      return held.after(restored, attempt.address, bytes, () -> attemptAgain(attempt))
           .thenCompose(outcome -> outcome);
     }
     return conclude(attempt, take(attempt, standing));
@@ -176,9 +187,7 @@ record PoolMethods(
     return early.areTakenIn(attempt.slot)
         && !copies.isRecalling()
         && copies.whenRestored().isDone()
-        && accepted
-            .accept(attempt.transaction, attempt.arguments.address(), attempt.watcher)
-            .isTaken();
+        && accepted.accept(attempt.transaction, attempt.address, attempt.watcher).isTaken();
   }
 
   private CompletableFuture<Boolean> confirmed(Attempt attempt, Copies.Standing standing) {
@@ -188,8 +197,7 @@ record PoolMethods(
   }
 
   private CompletableFuture<Boolean> copied(Attempt attempt, CompletableFuture<?> ready) {
-    return copies.confirm(
-        attempt.transaction, attempt.arguments.address(), ready, attempt.watcher.settled);
+    return copies.confirm(attempt.transaction, attempt.address, ready, attempt.watcher.settled);
   }
 
   private CompletableFuture<Optional<RpcError>> attemptAtFinality(Attempt attempt, String reason) {
@@ -197,7 +205,7 @@ record PoolMethods(
         .await(
             attempt.slot,
             LASTING_REASONS.contains(reason),
-            attempt.arguments.address(),
+            attempt.address,
             attempt.transaction.encodedLength())
         .thenCompose(isReached ->
             isReached
@@ -206,6 +214,9 @@ record PoolMethods(
   }
 
   private CompletableFuture<Optional<RpcError>> attemptAgain(Attempt attempt) {
+    if (attempt.watcher.isAbandoned()) {
+      return completedFuture(Optional.of(Errors.unconfirmed()));
+    }
     try {
       return attempt(attempt);
     } catch (RpcError error) {
@@ -235,7 +246,7 @@ record PoolMethods(
 
   private Offer.Judged take(Attempt attempt, Copies.Standing standing) {
     Transaction transaction = attempt.transaction;
-    String address = attempt.arguments.address();
+    String address = attempt.address;
     Header finalized = view.caughtUp().finalized();
     accepted.pool().reach(finalized);
     SubmitResult result =

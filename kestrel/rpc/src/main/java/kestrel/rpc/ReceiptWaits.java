@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import kestrel.accepted.TransactionStatus;
 import kestrel.chain.NonceIndex;
 import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Encoded;
@@ -37,7 +38,7 @@ final class ReceiptWaits {
   private final Executor afterSlot;
   private final long patienceSlots;
 
-  /** Oldest first. A watch in the pool, or a held submission, bounds each. */
+  /** Oldest first. Each is charged to its client's connection, and ends with that. */
   private final LinkedHashSet<Wait> waits = new LinkedHashSet<>();
 
   /** It counts only while something waits. */
@@ -93,6 +94,7 @@ final class ReceiptWaits {
     }
     add(wait);
     wait.begin();
+    arguments.ifClientLeavesBefore(wait.answer, wait::giveUp);
     taken
         .thenAccept(error -> error.ifPresent(wait::refuse))
         .whenComplete((_, failure) -> wait.failIf(failure));
@@ -135,10 +137,7 @@ final class ReceiptWaits {
         afterSlot.execute(this::endSlot);
       }
     }
-    for (Wait wait : overdue) {
-      wait.unwatch();
-      wait.failIf(Errors.undecided());
-    }
+    overdue.forEach(Wait::giveUp);
   }
 
   private record Prepared(Hash block, Encoded receipt) {}
@@ -202,8 +201,8 @@ final class ReceiptWaits {
     private void prepareEarly(Hash block) {
       try {
         prepare(block);
-      } catch (RpcError _) {
-        // The block has lost.
+      } catch (RpcError | LocalFault _) {
+        // The block has lost, or cannot be read now. If it is finalized, it is read again.
       }
     }
 
@@ -224,6 +223,11 @@ final class ReceiptWaits {
         boolean isDecided = error.code() == Errors.REFUSED && fates.isUsed(transaction);
         failIf(isDecided ? Errors.indexBehind() : error);
       }
+    }
+
+    void giveUp() {
+      unwatch();
+      failIf(Errors.undecided());
     }
 
     void failIf(@Nullable Throwable failure) {

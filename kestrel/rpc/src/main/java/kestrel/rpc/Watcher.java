@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * here until the call says who is to hear it.
  */
 final class Watcher implements Consumer<TransactionStatus> {
-  /** Completes if finality decides the transaction, which then needs no copy (R5.3). */
+  /**
+   * Gives true if finality decides the transaction, which then needs no copy (R5.3), and false if
+   * the client leaves first.
+   */
   final CompletableFuture<Boolean> settled = new CompletableFuture<>();
 
   private final List<TransactionStatus> untold = new ArrayList<>(1);
@@ -22,6 +25,14 @@ final class Watcher implements Consumer<TransactionStatus> {
   synchronized void tellTo(Consumer<TransactionStatus> first) {
     untold.forEach(first);
     listener = first;
+  }
+
+  void abandon() {
+    settled.complete(false);
+  }
+
+  boolean isAbandoned() {
+    return !settled.getNow(true);
   }
 
   @Override

@@ -38,7 +38,7 @@ public final class CopyNeeds {
   /** A step that is late counts in full, up to this much longer. */
   private static final long MAX_FROZEN_MILLIS = 1000;
 
-  /** A client that has left still waits here, so its connection's bounds are not enough. */
+  /** Their bytes are charged to the clients' connections, and they end with those. */
   private static final int MAX_WAITS = 262_144;
 
   /** One submission. */
@@ -104,14 +104,25 @@ public final class CopyNeeds {
   }
 
   CompletableFuture<Boolean> await(
-      Hash transaction, String address, CompletableFuture<?> saved, CompletableFuture<?> settled) {
+      Hash transaction,
+      String address,
+      CompletableFuture<?> saved,
+      CompletableFuture<Boolean> settled) {
     if (!room.tryTake(address, 1)) {
       return CompletableFuture.completedFuture(false);
     }
     Wait wait = new Wait(transaction, address, new CompletableFuture<>(), saved);
     wait.answer.thenRun(() -> room.release(address, 1));
     thread.execute(() -> begin(wait));
-    settled.thenRunAsync(() -> succeed(wait), thread);
+    settled.thenAcceptAsync(
+        isSettled -> {
+          if (isSettled) {
+            succeed(wait);
+          } else {
+            fail(wait);
+          }
+        },
+        thread);
     return wait.answer;
   }
 

@@ -158,7 +158,7 @@ public final class CopyService implements Copies {
       Transaction transaction,
       String address,
       CompletableFuture<?> saved,
-      CompletableFuture<?> settled) {
+      CompletableFuture<Boolean> settled) {
     return needs.await(transaction.hash(), address, saved, settled);
   }
 

@@ -18,12 +18,14 @@ public final class Arguments {
   private final String address;
   private final long behindMillis;
   private final Set<Hash> accepted;
+  private final HangUp hangUp;
   private @Nullable CompletableFuture<Optional<RpcError>> hold;
   private @Nullable Object prepared;
   private boolean waitsBriefly;
   private @Nullable CompletableFuture<?> news;
 
-  Arguments(JsonNode values, String address, Set<Hash> accepted, long behindMillis) {
+  Arguments(JsonNode values, String address, Set<Hash> accepted, long behindMillis, HangUp hangUp) {
+    this.hangUp = hangUp;
     this.behindMillis = behindMillis;
     this.accepted = accepted;
     this.values = values;
@@ -60,6 +62,11 @@ public final class Arguments {
    */
   public void holdReply(CompletableFuture<Optional<RpcError>> until) {
     hold = until;
+  }
+
+  /** A call that waits must let go of all that it holds, if its client leaves before it is done. */
+  public void ifClientLeavesBefore(CompletableFuture<?> done, Runnable letGo) {
+    hangUp.ifBefore(done, letGo);
   }
 
   @Nullable CompletableFuture<Optional<RpcError>> hold() {

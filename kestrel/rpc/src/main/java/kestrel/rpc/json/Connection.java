@@ -287,6 +287,7 @@ final class Connection extends SimpleChannelInboundHandler<Object> implements Pl
             caller.name,
             () -> {
               caller.overWebSocket.close();
+              caller.overHttp.close();
               return false;
             });
   }

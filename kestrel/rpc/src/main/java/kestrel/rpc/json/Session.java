@@ -51,6 +51,7 @@ final class Session {
 
   private final Set<Hash> accepted = newMemory();
   private final AtomicLong ids = new AtomicLong();
+  private final HangUp hangUp = new HangUp();
   private volatile boolean closed;
 
   /**
@@ -111,6 +112,7 @@ final class Session {
 
   void close() {
     closed = true;
+    hangUp.happen();
     stopsById.keySet().forEach(this::unsubscribe);
   }
 
@@ -178,7 +180,7 @@ final class Session {
         request,
         name,
         method,
-        new Arguments(params, address, exchange.accepted, exchange.behindMillis),
+        new Arguments(params, address, exchange.accepted, exchange.behindMillis, hangUp),
         method instanceof Methods.Subscribe subscribe ? reserve(subscribe) : null);
   }
 

@@ -87,6 +87,10 @@ public final class DirectClient {
     return !notifications.isEmpty();
   }
 
+  public void hangUp() {
+    session.close();
+  }
+
   public boolean isDisconnected() {
     return disconnected;
   }
