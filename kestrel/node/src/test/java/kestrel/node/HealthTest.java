@@ -86,6 +86,23 @@ class HealthTest {
   }
 
   @Test
+  void aNodeMayNotStopOnceABlockIsFinalWithoutTheLastSpareMember() throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 4)) {
+      TestNode node = network.start(0);
+      network.start(1, 2);
+      TestNode spare = network.start(3);
+      network.runSlots(10);
+      assertThat(node.overview().safeToStop()).isTrue();
+      long stoppedAt = node.overview().finality().finalized().number();
+
+      spare.kill();
+      network.runUntil(() -> node.overview().finality().finalized().number() > stoppedAt);
+
+      assertThat(node.overview().safeToStop()).isFalse();
+    }
+  }
+
+  @Test
   void beforeSlotZeroANodeGivesTheTimeLeftAndTheKeysThatItHasHeard() throws IOException {
     try (TestNetwork network = new TestNetwork(folder, 4)) {
       network.freezeFor(-19 * TestNetwork.SLOT_MILLIS);

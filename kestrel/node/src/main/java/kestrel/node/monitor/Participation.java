@@ -26,11 +26,19 @@ public final class Participation {
    * @param own how many of them are this node's keys, which all fail together
    * @param missedVotes for each of this node's member keys, the counted rounds that lacked it
    * @param blocksWithoutOwnVote how many blocks have been finalized since all those keys last voted
+   * @param quorumOfOthers whether the others' votes so far, in the round that has just ended, are a
+   *     quorum. The counted round is older, and may have a member that has stopped since
    */
-  public record Report(int voted, int spare, int own, long missedVotes, long blocksWithoutOwnVote) {
-    /** Whether a recent round had a quorum even without this node's keys. */
+  public record Report(
+      int voted,
+      int spare,
+      int own,
+      long missedVotes,
+      long blocksWithoutOwnVote,
+      boolean quorumOfOthers) {
+    /** Whether the last two rounds had a quorum even without this node's keys. */
     boolean canSpareOwn() {
-      return voted > 0 && own <= spare;
+      return voted > 0 && own <= spare && quorumOfOthers;
     }
   }
 
@@ -48,7 +56,7 @@ public final class Participation {
   private long ownVotesAtNumber;
   private volatile long countedMillis;
   private volatile long finalizedMillis;
-  private volatile Report report = new Report(0, 0, 0, 0, 0);
+  private volatile Report report = new Report(0, 0, 0, 0, 0, false);
 
   public Participation(Supplier<List<Key>> lostKeys) {
     this.lostKeys = lostKeys;
@@ -59,7 +67,7 @@ public final class Participation {
     Report last = report;
     return countedMillis >= timerMillis
         ? last
-        : new Report(0, 0, 0, last.missedVotes, last.blocksWithoutOwnVote);
+        : new Report(0, 0, 0, last.missedVotes, last.blocksWithoutOwnVote, false);
   }
 
   long missedVotesOf(Key key) {
@@ -93,7 +101,10 @@ public final class Participation {
     } else if (missingKeys(consensus).findAny().isEmpty()) {
       ownVotesAtNumber = Math.max(ownVotesAtNumber, enteredAtNumber);
     }
-    report = new Report(voted, spare, own, missedVotes, finalized - ownVotesAtNumber);
+    boolean quorumOfOthers =
+        voters.cardinality() - ownVoters(consensus) >= consensus.checkpoint().set().threshold();
+    report =
+        new Report(voted, spare, own, missedVotes, finalized - ownVotesAtNumber, quorumOfOthers);
   }
 
   /** A new set drops the old one's votes before they are all in, so nobody is blamed for those. */
@@ -114,11 +125,7 @@ public final class Participation {
       countedMillis = timerMillis;
       voted = voters.cardinality();
       spare = voted - set.threshold();
-      own =
-          (int)
-              consensus.keyStates().stream()
-                  .filter(key -> set.contains(key.key()) && voters.get(set.indexOf(key.key())))
-                  .count();
+      own = ownVoters(consensus);
       if (consensus.isCaughtUp()) {
         for (Key key : missingKeys(consensus).toList()) {
           missedVotes++;
@@ -126,6 +133,14 @@ public final class Participation {
         }
       }
     }
+  }
+
+  private int ownVoters(ConsensusView consensus) {
+    ValidatorSet set = consensus.checkpoint().set();
+    return (int)
+        consensus.keyStates().stream()
+            .filter(key -> set.contains(key.key()) && voters.get(set.indexOf(key.key())))
+            .count();
   }
 
   private Stream<Key> missingKeys(ConsensusView consensus) {
