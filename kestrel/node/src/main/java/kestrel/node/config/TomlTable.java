@@ -152,7 +152,22 @@ public final class TomlTable {
     }
     return text.startsWith("~/")
         ? Path.of(System.getProperty("user.home"), text.substring(2))
-        : file.toAbsolutePath().resolveSibling(text).normalize();
+        : withoutDots(name, file.toAbsolutePath().resolveSibling(text));
+  }
+
+  /** After a link, ".." leads out of the link's target, so the file means one thing by any name. */
+  private Path withoutDots(String name, Path path) {
+    Path byText = path.normalize();
+    if (byText.equals(path) || RealPaths.of(byText).equals(RealPaths.of(path))) {
+      return byText;
+    }
+    if (Files.exists(byText)) {
+      throw wrong(
+          name,
+          "leads through a link to %s, but %s is there too. Write out the one that you mean"
+              .formatted(RealPaths.of(path), byText));
+    }
+    return RealPaths.of(path);
   }
 
   Address address(String name, String fallback) {

@@ -22,6 +22,17 @@ class ConfigTest {
   }
 
   @Test
+  void aFileNamesTheSameFoldersThroughALinkOrIsRefused() throws IOException {
+    Path real = Files.createDirectories(folder.resolve("volume/settings")).toRealPath();
+    Files.writeString(real.resolve("node.toml"), "genesis = 'genesis.bin'\ndata = '../store'");
+    Path linked = Files.createSymbolicLink(folder.resolve("etc"), real).resolve("node.toml");
+    assertThat(Config.read(linked, Map.of()).data()).isEqualTo(real.resolveSibling("store"));
+
+    Files.createDirectory(folder.resolve("store"));
+    assertThatThrownBy(() -> Config.read(linked, Map.of())).hasMessageContaining("is there too");
+  }
+
+  @Test
   void flagsOverrideTheFile() throws IOException {
     Config config =
         read(
