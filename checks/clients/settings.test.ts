@@ -88,6 +88,11 @@ test("Kestrel has no setting that lets a client move its clock", async () => {
   await refuses("kestrel", ["clock", { "test.clock_skips": "true" }, /test is not a setting/]);
 });
 
+test("a signer says what is wrong too, though it has fewer classes", async () => {
+  const misspelt = configure("kestrel", "signer", { "signer.lisen": `"127.0.0.1:1"` });
+  await isRefused(`kestrel signer ${misspelt}`, /signer/);
+});
+
 test("a folder serves one chain and one client", async () => {
   for (const client of CLIENTS) {
     const used = configure(client, "used", {});

@@ -15,7 +15,6 @@ import kestrel.node.NodeFailure;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.signer.SignerException;
-import kestrel.statesync.NoPeers;
 import kestrel.store.api.StateGone;
 import kestrel.store.api.StoreRefused;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +42,10 @@ public final class PlainErrors implements CommandLine.IExecutionExceptionHandler
     return text.replaceAll("\\p{C}", "?");
   }
 
+  /** It may name only classes that the signer has too, which kestrel/signer.jars lists. */
   private static @Nullable String adviceFor(Throwable failure) {
     return switch (failure) {
-      case OperatorError _, NoPeers _, StoreRefused _, StateGone _, SignerException _ ->
-          failure.getMessage();
+      case OperatorError _, StoreRefused _, StateGone _, SignerException _ -> failure.getMessage();
       case LocalFault _ ->
           "stopped by a fault of this machine, which is no verdict on any block: "
               + failure.getMessage()

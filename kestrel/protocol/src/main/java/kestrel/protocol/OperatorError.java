@@ -1,7 +1,7 @@
 package kestrel.protocol;
 
 /** Something that the operator can put right. Its message says how, and is shown with no trace. */
-public final class OperatorError extends RuntimeException {
+public class OperatorError extends RuntimeException {
   public OperatorError(String message) {
     super(message);
   }

@@ -1,7 +1,9 @@
 package kestrel.statesync;
 
+import kestrel.protocol.OperatorError;
+
 /** There is nobody to ask. */
-public final class NoPeers extends RuntimeException {
+public final class NoPeers extends OperatorError {
   private static final long serialVersionUID = 1;
 
   public NoPeers() {
