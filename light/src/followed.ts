@@ -14,6 +14,8 @@ const UNKNOWN_SET = 4008;
 export class Followed {
   private readonly sets = new Map<string, string[]>();
   private readonly sources: string[];
+  /** What any node has lacked since the last page. */
+  private readonly lacked = new Set<string>();
 
   constructor(accounts: string[]) {
     const most = MAX_SOURCES * MAX_SET_ACCOUNTS;
@@ -26,21 +28,24 @@ export class Followed {
     this.sources = areFew ? [...accounts] : [...this.sets.keys()];
   }
 
-  /**
-   * Each missing set goes together with the question, so that a balancer gives both to one node.
-   * Which one is drawn by lot, or a balancer that takes nodes in turn could keep one from a node.
-   */
+  /** Each missing set goes together with the question, so that a balancer gives both to one node. */
   async page(send: Send, cursor: string | number): Promise<Page> {
     const question: Request = ["tessera_events", this.sources, cursor];
+    const lackedEarlier = [...this.lacked];
     let requests = [question];
     for (let defined = 0; ; defined++) {
       try {
-        return await send(...requests);
+        const page = await send(...requests);
+        this.lacked.clear();
+        return page;
       } catch (error) {
         const isMissing = error instanceof NodeError && error.code === UNKNOWN_SET;
         if (!isMissing || defined === this.sets.size) throw error;
         const missing = error.data as string[];
-        const set = this.sets.get(missing[Math.floor(Math.random() * missing.length)]);
+        missing.forEach((id) => this.lacked.add(id));
+        // One node has all after one try. Behind a balancer, the next node may lack another set.
+        const ids = [...missing, ...lackedEarlier];
+        const set = this.sets.get(ids[Math.floor(Math.random() * ids.length)]);
         requests = [["tessera_accountSet", set], question];
       }
     }

@@ -1,11 +1,12 @@
 // Receipts and feeds (R6), from nodes that are believed.
 
-import { demand } from "./bytes.js";
+import { demand, fromHex, hashOf } from "./bytes.js";
 import { Followed } from "./followed.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
-import type { Request } from "./wire.js";
+import { NodeError, type Request } from "./wire.js";
 
 const STILL_PAUSE_MILLIS = 200;
+const OUTBID = 1014;
 
 export interface BlockName {
   hash: string;
@@ -66,8 +67,16 @@ export class PaymentClient {
    * Gives the receipt once the transaction is final, though its call may have failed. It is safe
    * to repeat with the same bytes. Error 4007 says that another transaction has used the nonce.
    */
-  pay(signed: string, { signal }: Ending = {}): Promise<Receipt> {
-    return this.ask(["tessera_submitAndWait", signed], signal);
+  async pay(signed: string, { signal }: Ending = {}): Promise<Receipt> {
+    try {
+      return await this.ask(["tessera_submitAndWait", signed], signal);
+    } catch (error) {
+      if (!(error instanceof NodeError && error.code === OUTBID)) throw error;
+      // A node that lags may still hold a rival that has lost.
+      const { receipt } = await this.receipt(hashOf(fromHex(signed)), { signal });
+      if (!receipt) throw error;
+      return receipt;
+    }
   }
 
   /** A null receipt says only that the blocks which were searched do not hold it. */

@@ -118,8 +118,11 @@ test("a feed with one more account sends only its last set", async (t) => {
 });
 
 test("a feed gets its sets to nodes that a balancer takes in turn", async (t) => {
-  const balancer = await addressOf(t, ...[1, 2, 3].map(() => feedNode(1, "2-0")));
-  const feed = clientAt(t, [balancer]).feed(accountsUpTo(20_001), 1, soon());
+  const accounts = accountsUpTo(20_001);
+  const sets = [0, 1, 2].map((index) => setOf(accounts.slice(10_000 * index).slice(0, 10_000)));
+  // Each lacks another set than the one before it.
+  const nodes = sets.map((_, index) => feedNode(1, "2-0", sets.toSpliced(index, 1)));
+  const feed = clientAt(t, [await addressOf(t, ...nodes)]).feed(accounts, 1, soon());
   assert.equal((await feed.next()).value.next, "2-0");
 });
 
@@ -142,6 +145,17 @@ test("a receipt that one node lacks is sought at the others", async (t) => {
   assert.deepEqual((await found.receipt(GENESIS)).receipt, RECEIPT.result);
   const absent = await clientOf(t, joined, down, searched(1, null));
   assert.deepEqual(await absent.receipt(GENESIS), searched(1, null)().result);
+});
+
+test("a rival that only a lagging node still holds does not hide the receipt", async (t) => {
+  const lagging: Script = (method) =>
+    method === "tessera_receipt" ? { result: { receipt: null } } : refusal(1014);
+  const sound: Script = (_, [hash]) => ({
+    result: { receipt: hash === hashOf(fromHex("0x00")) ? RECEIPT.result : null },
+  });
+  const client = await clientOf(t, lagging, sound);
+  assert.deepEqual(await client.pay("0x00"), RECEIPT.result);
+  await assert.rejects(client.pay("0x01"), { code: 1014 });
 });
 
 test("a gateway's own error is no verdict on a payment", async (t) => {
