@@ -67,6 +67,11 @@ final class RunningNode {
         .filter(Config::isSigner);
   }
 
+  /** Those that name this node again, from any folder. */
+  String options() {
+    return config == null ? "--rpc " + rpc : "--config " + config.toAbsolutePath();
+  }
+
   /** They may be customers', so no public port gives them. */
   Map<String, String> keyNames() {
     return config == null ? Map.of() : KeysCommand.namesIn(Config.read(config, Map.of()));

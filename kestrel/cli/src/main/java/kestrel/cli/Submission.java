@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.execution.TransactionName;
 import kestrel.files.DurableFiles;
@@ -14,6 +15,7 @@ import kestrel.protocol.block.Transaction;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.wallet.Amounts;
 import kestrel.wallet.CallError;
+import kestrel.wallet.Draft;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NumericNode;
@@ -32,8 +34,8 @@ final class Submission {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
 
-  /** Refused, outbid, no room, catching up, diverged and behind: it was not taken (R3). */
-  private static final Set<Integer> REFUSALS = Set.of(1010, 1014, 1016, 4001, 4004, 4005);
+  /** Outbid, no room, catching up, diverged and behind: that node has not taken it (R3). */
+  private static final Set<Integer> REFUSALS = Set.of(1014, 1016, 4001, 4004, 4005);
 
   private static final int INVALID = 1010;
   private static final int UNCONFIRMED = 4006;
@@ -106,6 +108,12 @@ final class Submission {
 
   /** For one that may have been sent before, and even finalized. */
   void sendSigned(Path file) throws InterruptedException {
+    Hash genesis = Hash.fromHex(RemoteBlock.numbered(node, 0).hash());
+    if (Draft.isSignedForAnother(transaction, genesis)) {
+      throw new OperatorError(
+          "%s was not signed for this node's chain, %s. Name a node of its own chain, with --rpc"
+              .formatted(file, genesis));
+    }
     mayBeOut = true;
     JsonNode search =
         node.reply("tessera_findTransaction", transaction.hash().toString()).path("result");
@@ -179,14 +187,16 @@ final class Submission {
             ? "the node has it, but no peer has confirmed a copy"
             : "the node refuses it: " + reply.path("error");
     if (reply.at("/error/data/retry_after_millis") instanceof NumericNode millis) {
-      // A busy network has neither judged it nor kept it (R5.1).
-      mayBeOut = !isFirst;
       System.out.println("The network is busy. Trying again...");
       Thread.sleep(Math.clamp(millis.asLong(0), 0, LONGEST_PAUSE.toMillis()));
       return null;
     }
-    if (isFirst && REFUSALS.contains(code)) {
+    if (isFirst && code == INVALID) {
       return new NotTaken(trouble);
+    }
+    if (isFirst && REFUSALS.contains(code)) {
+      // A balancer may have tried another node first.
+      return new Unknown(trouble);
     }
     if (code == INVALID) {
       // One that an old block holds would be stale, so no other is worth the long search.
@@ -260,14 +270,14 @@ final class Submission {
     return new Included(number, effects, effects.freed() == null ? "" : last.token());
   }
 
-  private static void report(Outcome outcome, Path file) {
+  private void report(Outcome outcome, Path file) {
     switch (outcome) {
       case Included included -> report(included);
       case Unread(long number, String why) ->
           throw new OperatorError(
               ("it was finalized in block %d, but whether it succeeded or failed is unknown: %s"
                       + "\nSigning it again could pay twice. This is safe to repeat, through any"
-                      + " node: %s")
+                      + " node of this chain: %s")
                   .formatted(number, why, commandFor(file)));
       case NotTaken(String why) -> throw new OperatorError("nothing was sent, since " + why);
       case Beaten(String rival, long number) ->
@@ -280,7 +290,7 @@ final class Submission {
           throw new OperatorError(
               why
                   + "\nIt may still be finalized, or have been already, so signing it again could"
-                  + " pay twice. This is safe to repeat, through any node: "
+                  + " pay twice. This is safe to repeat, through any node of this chain: "
                   + commandFor(file));
     }
   }
@@ -328,7 +338,7 @@ final class Submission {
     }
   }
 
-  private static String commandFor(Path file) {
-    return "kestrel validator submit " + file;
+  private String commandFor(Path file) {
+    return "kestrel validator submit " + file + " " + node.options();
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.files.DurableFiles;
 import kestrel.node.config.Config;
@@ -27,6 +28,8 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.wallet.AccountKey;
 import kestrel.wallet.Amounts;
+import kestrel.wallet.Call;
+import kestrel.wallet.Draft;
 import kestrel.wallet.StorageItem;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -136,9 +139,26 @@ class SubmissionTest {
   }
 
   @Test
-  void aRefusalOfTheFirstAttemptSaysThatNothingWasSent() {
+  void onlyTheProgramsRefusalOfTheFirstAttemptSaysThatNothingWasSent() {
     isFull = true;
+    assertThatThrownBy(this::bond)
+        .hasMessageNotContaining("nothing was sent")
+        .hasMessageContainingAll("1016", "validator submit", "--rpc 127.0.0.1:");
+
+    rival = hashOf(77);
+    isFull = false;
     assertThatThrownBy(this::bond).hasMessageContaining("nothing was sent");
+  }
+
+  @Test
+  void anotherChainsNodeIsNotAskedWhatBecameOfAPayment() throws IOException {
+    Call call = new Call.Transfer(new AccountKey(SEED).key(), 1);
+    Transaction signed = new AccountKey(SEED).sign(new Draft(Hash.fromHex(hashOf(5)), 0, call));
+    Files.writeString(folder.resolve("signed"), Hex.encode(signed.encode()));
+    rival = hashOf(77);
+
+    assertThatThrownBy(() -> run("submit", folder.resolve("signed").toString()))
+        .hasMessageContaining("not signed for this node's chain");
   }
 
   @Test

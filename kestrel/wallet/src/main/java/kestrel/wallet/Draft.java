@@ -7,6 +7,8 @@ import kestrel.crypto.Signature;
 import kestrel.crypto.SignatureScheme;
 import kestrel.crypto.SigningKey;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.scale.DecodeException;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 
 /** A transaction that lacks only its sender and signature. */
@@ -26,10 +28,35 @@ public record Draft(Hash genesis, Era era, long nonce, long tip, Call call) {
 
   /** What the sender signs. */
   public byte[] message() {
-    ScaleWriter out = new ScaleWriter().put(call);
-    writeTerms(out).u32(TRANSACTION_VERSION).hash(genesis).hash(era.birthHash());
-    byte[] message = out.toBytes();
+    return message(writeTerms(new ScaleWriter().put(call)), genesis, era.birthHash());
+  }
+
+  private static byte[] message(ScaleWriter callAndTerms, Hash genesis, Hash birth) {
+    byte[] message = callAndTerms.u32(TRANSACTION_VERSION).hash(genesis).hash(birth).toBytes();
     return message.length > LONGEST_UNHASHED_MESSAGE ? Hash.of(message).toBytes() : message;
+  }
+
+  /**
+   * Whether the transaction is shown not to be of this chain. That can be told of those that the
+   * commands sign, which have no era and an Ed25519 signature.
+   */
+  public static boolean isSignedForAnother(Transaction transaction, Hash genesis) {
+    try {
+      ScaleReader in = new ScaleReader(new ScaleReader(transaction.encode()).bytes());
+      in.expect(new byte[] {(byte) SIGNED_VERSION_4, 0}, "a signed transaction");
+      Key sender = in.key();
+      in.expect(new byte[] {(byte) SignatureScheme.ED25519.ordinal()}, "Ed25519");
+      Signature signature = in.signature();
+      int termsStart = in.position();
+      in.expect(Era.immortal(genesis).encoded(), "no era");
+      in.compactU64();
+      in.compactU64();
+      byte[] terms = in.since(termsStart);
+      ScaleWriter signed = new ScaleWriter().raw(in.raw(in.remaining())).raw(terms);
+      return !sender.verifies(message(signed, genesis, genesis), signature);
+    } catch (DecodeException _) {
+      return false;
+    }
   }
 
   public Transaction withSignature(Key sender, Signature signature) {
