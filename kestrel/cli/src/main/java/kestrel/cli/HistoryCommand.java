@@ -18,6 +18,7 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
 import kestrel.signer.HeightFile;
+import kestrel.signer.KeyMoves;
 import kestrel.signer.RoundsLog;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
@@ -43,25 +44,43 @@ final class HistoryCommand {
       @Mixin ConfigOptions options,
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file,
       @Option(names = "--key", paramLabel = "KEY", description = "Only these. It may be repeated.")
-          @Nullable List<Key> named)
+          @Nullable List<Key> named,
+      @Option(
+              names = "--for",
+              paramLabel = "TEXT",
+              defaultValue = KeyMoves.Move.PLAIN,
+              description =
+                  "Its purpose. Only an export for the same one gives these logs as trusted again.")
+          String purpose)
       throws IOException, SignerException {
     Config config = options.read();
     // All the keys go only from a node that is stopped, so that no slip can stop them all.
-    SigningHistory history = named == null ? exportAll(config) : new NodeLogs(config).export(named);
+    SigningHistory history =
+        named == null ? exportAll(config, purpose) : new NodeLogs(config).export(named, purpose);
     if (history.logs().isEmpty()) {
       throw new OperatorError("this node has no keys, so " + file + " was left as it is");
     }
     DurableFiles.write(file, history.toJson());
+    warnOfOtherMoves(history, purpose);
     Exports.reportOn(file)
         .printf(
             "Wrote %s. This node no longer signs with those %d keys.%n",
             file, history.logs().size());
   }
 
-  private static SigningHistory exportAll(Config config) throws SignerException {
+  static SigningHistory exportAll(Config config, String purpose) throws SignerException {
     try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
-      return logs.export();
+      return logs.export(logs.history().keys(), purpose);
     }
+  }
+
+  static void warnOfOtherMoves(SigningHistory exported, String purpose) {
+    exported
+        .retiredOtherwiseThanFor(purpose)
+        .forEach((key, move) ->
+            System.err.printf(
+                "kestrel: %s had left already (%s), and may be at work elsewhere. So this history of it is not trusted.%n",
+                key.brief(), move.cause()));
   }
 
   @Command(name = "import", description = "Takes over the history that another node exported.")
@@ -70,7 +89,17 @@ final class HistoryCommand {
       @Option(names = "--file", required = true, paramLabel = "FILE") Path file)
       throws IOException, SignerException {
     SigningHistory history = read(file);
-    describe(new NodeLogs(config.read()).add(history.keys(), history));
+    describeImport(history, new NodeLogs(config.read()).add(history.keys(), history));
+  }
+
+  static void describeImport(SigningHistory imported, SigningHistory now) {
+    describe(now);
+    for (SigningHistory.Entry entry : now.only(imported.keys()).logs()) {
+      if (entry.retired()) {
+        System.out.println(
+            entry.log().key() + " stays retired: it has left again since that history was written");
+      }
+    }
   }
 
   static SigningHistory read(Path file) throws IOException {
@@ -89,7 +118,7 @@ final class HistoryCommand {
     try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
       if (logs.active().isEmpty() && !ValidatorKeys.keys(config).isEmpty()) {
         throw new OperatorError(
-            "this node's keys were exported, so it signs nothing. If this data folder is from before they came back, and no other node has them, run history export and then history import with that file");
+            "this node's keys were exported, so it signs nothing. If this data folder is from before they came back, and no other node has them, run history export, history import with that file, and this command again");
       }
       logs.trust(ValidatorKeys.keys(config), highestBlockNumber(config));
       describe(logs);

@@ -24,6 +24,8 @@ import kestrel.signer.SigningHistory;
  * exists only once the node can no longer sign with the key.
  */
 record KeyRemoval(Config config, List<Key> keys, Path keyFile, Path historyFile) {
+  private static final String PURPOSE = "keys remove";
+
   void run() throws IOException, SignerException {
     Keystore keystore = new Keystore(config);
     requireSafePlaces();
@@ -37,8 +39,9 @@ record KeyRemoval(Config config, List<Key> keys, Path keyFile, Path historyFile)
     if (!held.isEmpty()) {
       DurableFiles.delete(historyFile); // It may be of an earlier move, and lack later votes.
     }
-    SigningHistory history = new NodeLogs(config).export(keys);
+    SigningHistory history = new NodeLogs(config).export(keys, PURPOSE);
     DurableFiles.write(historyFile, history.toJson());
+    HistoryCommand.warnOfOtherMoves(history, PURPOSE);
     keystore.remove(keys);
   }
 

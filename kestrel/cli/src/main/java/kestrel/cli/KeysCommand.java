@@ -119,16 +119,14 @@ public final class KeysCommand {
         throw new OperatorError(file + ": its logs have none for the key " + key);
       }
     }
-    return new SigningHistory(
-        history.genesisHash(),
-        history.logs().stream().filter(entry -> keys.contains(entry.log().key())).toList());
+    return history.only(keys);
   }
 
   private static void warnOf(SigningHistory.Entry entry) {
     String key = entry.log().key().brief();
     if (entry.retired()) {
       System.err.printf(
-          "kestrel: %s was exported from here, and signs nothing. Import it with its history, or else run keys remove and import it again.%n",
+          "kestrel: %s was exported from here, and signs nothing. Import it with its latest history, or else run keys remove and import it again.%n",
           key);
     } else if (!entry.log().trusted()) {
       System.err.printf(

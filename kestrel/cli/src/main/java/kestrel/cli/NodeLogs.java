@@ -30,8 +30,8 @@ record NodeLogs(Config config) {
   }
 
   /** Durably retires the keys, and gives their history. */
-  SigningHistory export(List<Key> keys) throws IOException, SignerException {
-    return run(KeyRequest.of(KeyRequest.Kind.EXPORT, keys, null), logs -> logs.export(keys));
+  SigningHistory export(List<Key> keys, String purpose) throws IOException, SignerException {
+    return run(KeyRequest.export(keys, purpose), logs -> logs.export(keys, purpose));
   }
 
   /** Takes up keys that are in the keystore, with the history of some of them. Gives their logs. */

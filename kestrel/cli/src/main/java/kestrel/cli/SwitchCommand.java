@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import kestrel.crypto.Key;
 import kestrel.node.config.Config;
+import kestrel.node.config.RealPaths;
 import kestrel.node.keys.Keystore;
 import kestrel.protocol.OperatorError;
+import kestrel.signer.KeyMoves;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
 import kestrel.store.GenesisFile;
@@ -21,7 +24,8 @@ import picocli.CommandLine.Option;
  *
  * <p>The order is what makes it safe to interrupt. The old logs are retired before a secret is
  * copied, so two nodes can never both sign. The old secrets go last, once the new node has all it
- * needs, so a key is never lost, and the command can be run again from the top until then.
+ * needs, so a key is never lost, and the command can be run again from the top until then. It takes
+ * only the logs that it has retired itself, since any other may have gone to a third machine.
  */
 @Command(
     name = "switch",
@@ -73,17 +77,18 @@ public final class SwitchCommand {
       System.out.println(from + " has no keys to move.");
       return;
     }
-    List<byte[]> seeds = source.seeds();
+    source.seeds(); // A wrong password must show before any key is retired.
     destination.prepareToAdd();
     to.requireStopped();
     copyAccepted(from, to);
 
-    SigningHistory history = retiredLogsOf(keys, from.export());
+    String purpose = "a switch to " + RealPaths.of(to.config().data());
+    SigningHistory history = retiredLogsOf(keys, from.export(purpose), purpose);
     System.out.println(from + " has retired its keys.");
-    destination.add(seeds);
+    destination.add(source.seedsOf(history.keys()));
     to.takeOver(history);
     System.out.println(to + " has the keys and their history.");
-    source.remove(keys);
+    source.remove(history.keys());
     System.out.println(from + " no longer holds them. Start " + to + ".");
     for (SigningHistory.Entry entry : history.logs()) {
       System.out.println(
@@ -123,12 +128,20 @@ public final class SwitchCommand {
             || (Files.exists(one) && Files.exists(other) && Files.isSameFile(one, other)));
   }
 
-  private static SigningHistory retiredLogsOf(List<Key> keys, SigningHistory exported) {
-    List<SigningHistory.Entry> logs =
-        exported.logs().stream().filter(e -> e.retired() && keys.contains(e.log().key())).toList();
-    if (logs.size() != keys.size()) {
+  private static SigningHistory retiredLogsOf(
+      List<Key> keys, SigningHistory exported, String purpose) {
+    SigningHistory held = exported.only(keys);
+    if (held.logs().stream().filter(SigningHistory.Entry::retired).count() != keys.size()
+        || !held.moves().keySet().containsAll(keys)) {
       throw new OperatorError("the exported history does not retire every key, so none was copied");
     }
-    return new SigningHistory(exported.genesisHash(), logs);
+    Map<Key, KeyMoves.Move> gone = held.retiredOtherwiseThanFor(purpose);
+    gone.forEach((key, move) ->
+        System.out.printf("%s had left already (%s), and is not moved.%n", key, move.cause()));
+    List<Key> moving = keys.stream().filter(key -> !gone.containsKey(key)).toList();
+    if (moving.isEmpty()) {
+      throw new OperatorError("every key had left already, so none was moved");
+    }
+    return held.only(moving);
   }
 }

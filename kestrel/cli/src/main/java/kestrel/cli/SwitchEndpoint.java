@@ -18,7 +18,7 @@ sealed interface SwitchEndpoint {
   Config config();
 
   /** Retires the keys, and gives their history. */
-  SigningHistory export() throws IOException, SignerException;
+  SigningHistory export(String purpose) throws IOException, SignerException;
 
   void takeOver(SigningHistory history) throws IOException, SignerException;
 
@@ -31,17 +31,15 @@ sealed interface SwitchEndpoint {
 
   record Kestrel(Config config) implements SwitchEndpoint {
     @Override
-    public SigningHistory export() throws SignerException {
-      try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
-        return logs.export();
-      }
+    public SigningHistory export(String purpose) throws SignerException {
+      return HistoryCommand.exportAll(config, purpose);
     }
 
     @Override
     public void takeOver(SigningHistory history) throws SignerException {
       try (SlashingProtection logs = ValidatorKeys.openLogs(config)) {
         logs.importHistory(history);
-        HistoryCommand.describe(logs);
+        HistoryCommand.describeImport(history, logs.history());
       }
     }
 
@@ -69,9 +67,9 @@ sealed interface SwitchEndpoint {
   /** Ordo's files are its own business, so its own commands do the work. */
   record Ordo(Config config, Path configFile, String program) implements SwitchEndpoint {
     @Override
-    public SigningHistory export() throws IOException, SignerException {
+    public SigningHistory export(String purpose) throws IOException, SignerException {
       Files.deleteIfExists(historyFile());
-      run("history", "export", "--file", historyFile().toString());
+      run("history", "export", "--for", purpose, "--file", historyFile().toString());
       return SigningHistory.fromJson(Files.readString(historyFile()));
     }
 
@@ -116,7 +114,8 @@ sealed interface SwitchEndpoint {
       line.addAll(List.of("--config", configFile.toString()));
       if (start(line, output).onExit().join().exitValue() != 0) {
         throw new OperatorError(
-            String.join(" ", line) + " failed. Is Ordo stopped? Then run the switch again.");
+            String.join(" ", line)
+                + " failed. Is Ordo stopped, and as new as this Kestrel? Then run the switch again.");
       }
     }
 

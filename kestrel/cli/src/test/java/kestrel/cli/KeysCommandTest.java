@@ -93,7 +93,7 @@ class KeysCommandTest {
     assertThat(remove("key", "history")).isZero();
     Key exported = keysOf("old").getFirst();
     try (SlashingProtection logs = ValidatorKeys.openLogs(configOf("old"))) {
-      logs.export(List.of(exported));
+      logs.export(List.of(exported), "");
     }
 
     assertThat(keys("old", "import", "--file=" + folder.resolve("key"))).isZero();
@@ -102,6 +102,18 @@ class KeysCommandTest {
     try (SlashingProtection logs = ValidatorKeys.openLogs(configOf("old"))) {
       assertThat(logs.active()).containsExactly(SigningLog.empty(moved, false));
     }
+  }
+
+  @Test
+  void removingAKeyThatWasExportedGivesNoSecondTrustedHistory() throws SignerException {
+    try (SlashingProtection logs = ValidatorKeys.openLogs(configOf("old"))) {
+      logs.export(List.of(moved), "");
+    }
+
+    assertThat(remove("key", "history") + take()).isZero();
+
+    assertThat(keysOf("new")).containsExactly(moved);
+    assertThat(trustedOn("new")).isEmpty();
   }
 
   @Test

@@ -12,7 +12,11 @@ public sealed interface KeyChange {
   /** Keys that were made a moment ago, and so get trusted logs (S1). */
   record Generate(List<byte[]> seeds) implements KeyChange {}
 
-  record Export(List<Key> keys) implements KeyChange {}
+  record Export(List<Key> keys, String purpose) implements KeyChange {
+    public Export(List<Key> keys) {
+      this(keys, KeyMoves.Move.PLAIN);
+    }
+  }
 
   /** It changes nothing, and names the keys that may sign. */
   record Look() implements KeyChange {}

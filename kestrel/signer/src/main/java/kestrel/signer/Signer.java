@@ -91,7 +91,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
       return switch (change) {
         case KeyChange.Add(var seeds, var history) -> add(secretsOf(seeds), history);
         case KeyChange.Generate(var seeds) -> generate(secretsOf(seeds));
-        case KeyChange.Export(List<Key> keys) -> export(keys);
+        case KeyChange.Export(List<Key> keys, String purpose) -> export(keys, purpose);
         case KeyChange.Look _ -> look();
       };
     } catch (SignerException.WriteFailed e) {
@@ -102,11 +102,14 @@ public final class Signer implements StatementSigner, AutoCloseable {
 
   /** The same, with what orders have made of those logs since. */
   public KeyChange.Result withPresentLogs(KeyChange.Result result) {
-    var present = result.history().logs().stream().map(old -> logs.entry(old.log().key())).toList();
+    var present =
+        result.history().logs().stream()
+            .map(old -> old.retired() ? old : logs.entry(old.log().key()))
+            .toList();
     return new KeyChange.Result(
         result.come(),
         result.gone(),
-        new SigningHistory(genesisHash(), present),
+        new SigningHistory(genesisHash(), present, result.history().moves()),
         result.warnings());
   }
 
@@ -155,8 +158,8 @@ public final class Signer implements StatementSigner, AutoCloseable {
         List.of(), List.of(), new SigningHistory(genesisHash(), held), List.of());
   }
 
-  private KeyChange.Result export(List<Key> keys) throws SignerException {
-    SigningHistory history = logs.export(keys);
+  private KeyChange.Result export(List<Key> keys, String purpose) throws SignerException {
+    SigningHistory history = logs.export(keys, purpose);
     keys.forEach(secrets::remove);
     return new KeyChange.Result(List.of(), keys, history, List.of());
   }

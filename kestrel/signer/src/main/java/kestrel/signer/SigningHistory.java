@@ -1,6 +1,9 @@
 package kestrel.signer;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -23,8 +26,13 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Logs as they are stored, and as they move between nodes in S11's file. */
-public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Encodable {
+/**
+ * Logs as they are stored, and as they move between nodes in S11's file.
+ *
+ * @param moves of the keys for which the file gives them. {@link KeyMoves} stores those apart
+ */
+public record SigningHistory(Hash genesisHash, List<Entry> logs, Map<Key, KeyMoves.Move> moves)
+    implements Encodable {
   private static final String FORMAT = "tessera-history-1";
   static final String STORED_FORMAT = "kestrel-signing-log-3";
 
@@ -143,6 +151,22 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
     }
   }
 
+  public SigningHistory(Hash genesisHash, List<Entry> logs) {
+    this(genesisHash, logs, Map.of());
+  }
+
+  public SigningHistory only(Collection<Key> keys) {
+    List<Entry> named = logs.stream().filter(entry -> keys.contains(entry.log.key())).toList();
+    return new SigningHistory(genesisHash, named, moves);
+  }
+
+  /** The keys whose logs were retired for something else, and so are not trusted here. */
+  public Map<Key, KeyMoves.Move> retiredOtherwiseThanFor(String purpose) {
+    Map<Key, KeyMoves.Move> others = new TreeMap<>(moves);
+    others.values().removeIf(move -> purpose.equals(move.purpose()));
+    return others;
+  }
+
   public List<Key> keys() {
     return logs.stream().map(entry -> entry.log().key()).distinct().toList();
   }
@@ -158,9 +182,9 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
       if (!FORMAT.equals(json.required("format").stringValue())) {
         throw new IllegalArgumentException("its format is " + json.get("format"));
       }
+      List<Entry> logs = items(json, "logs").map(Entry::fromJson).toList();
       return new SigningHistory(
-          Hash.fromHex(json.required("genesis").stringValue()),
-          items(json, "logs").map(Entry::fromJson).toList());
+          Hash.fromHex(json.required("genesis").stringValue()), logs, movesIn(json));
     } catch (JacksonException | IllegalArgumentException e) {
       throw new SignerException("this is not a " + FORMAT + " file: " + e.getMessage(), e);
     }
@@ -169,8 +193,25 @@ public record SigningHistory(Hash genesisHash, List<Entry> logs) implements Enco
   public String toJson() {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("format", FORMAT).put("genesis", genesisHash.toString());
-    json.putArray("logs").addAll(logs.stream().map(Entry::toJson).toList());
+    json.putArray("logs").addAll(logs.stream().map(this::toJson).toList());
     return json.toPrettyString() + "\n";
+  }
+
+  private ObjectNode toJson(Entry entry) {
+    return moves.get(entry.log.key()) instanceof KeyMoves.Move move
+        ? entry.toJson().put("retired_for", move.purpose()).put("moves", move.count())
+        : entry.toJson();
+  }
+
+  private static Map<Key, KeyMoves.Move> movesIn(JsonNode json) {
+    Map<Key, KeyMoves.Move> moves = new TreeMap<>();
+    for (JsonNode log : items(json, "logs").filter(each -> each.has("moves")).toList()) {
+      moves.put(
+          Key.fromHex(log.required("key").stringValue()),
+          new KeyMoves.Move(
+              Entry.number(log, "moves", 0, 48), log.path("retired_for").stringValue(null)));
+    }
+    return moves;
   }
 
   private static Stream<JsonNode> items(JsonNode json, String field) {

@@ -152,11 +152,14 @@ public final class SlashingProtection implements AutoCloseable {
 
   /** Durably retires the keys, and then gives their history. */
   public SigningHistory export() throws SignerException {
-    return export(keys);
+    return export(keys, KeyMoves.Move.PLAIN);
   }
 
-  /** The same for only these. It may be repeated for a key that the node no longer has. */
-  public SigningHistory export(Collection<Key> named) throws SignerException {
+  /**
+   * The same for only these. It may be repeated, even for a key that the node no longer has. But a
+   * log that was retired for another purpose has given its trust away, and comes without it.
+   */
+  public SigningHistory export(Collection<Key> named, String purpose) throws SignerException {
     for (Key key : named) {
       if (!keys.contains(key) && !(entries.containsKey(key) && entry(key).retired())) {
         throw new SignerException("this node does not have the key " + key);
@@ -167,16 +170,38 @@ public final class SlashingProtection implements AutoCloseable {
             .filter(log -> named.contains(log.key()))
             .map(log -> new SigningHistory.Entry(log, true))
             .toList();
+    KeyMoves moves = readMoves();
+    Map<Key, KeyMoves.Move> begun = new TreeMap<>();
+    for (SigningHistory.Entry entry : retiring) {
+      Key key = entry.log().key();
+      begun.put(key, new KeyMoves.Move(moves.of(key).count() + 1, purpose));
+    }
     put(retiring);
     try {
+      moves.save(begun);
       // The mirror first, since the next opening then finishes what a crash cuts short (S10).
       mirror.rewrite(retiring.stream().filter(entry -> !standsBack(entry)).toList());
       file.rewrite(snapshot());
     } catch (IOException e) {
       throw writeFailure(e);
     }
-    return new SigningHistory(
-        genesisHash, named.stream().distinct().sorted().map(this::entry).toList());
+    Map<Key, KeyMoves.Move> told = new TreeMap<>();
+    named.forEach(key -> told.put(key, moves.of(key)));
+    List<SigningHistory.Entry> logs = new ArrayList<>();
+    told.forEach((key, move) -> {
+      SigningLog log = entry(key).log();
+      boolean isTrusted = log.trusted() && purpose.equals(move.purpose());
+      logs.add(new SigningHistory.Entry(log.withTrust(isTrusted), true));
+    });
+    return new SigningHistory(genesisHash, logs, told);
+  }
+
+  private KeyMoves readMoves() throws SignerException {
+    try {
+      return new KeyMoves(disk);
+    } catch (IOException e) {
+      throw new SignerException("cannot read the keys' moves in " + disk + ": " + e, e);
+    }
   }
 
   /** The logs as they stand, without retiring them. */
@@ -184,11 +209,16 @@ public final class SlashingProtection implements AutoCloseable {
     return new SigningHistory(genesisHash, own().toList());
   }
 
-  /** S11. Every key in the file must be one of this node's, or it would have no mirror. */
+  /**
+   * S11. Every key in the file must be one of this node's, or it would have no mirror. A key that
+   * has left again since the file was written stays retired.
+   */
   public void importHistory(SigningHistory history) throws SignerException {
     if (!history.genesisHash().equals(genesisHash)) {
       throw new SignerException("the history is of another chain, " + history.genesisHash());
     }
+    KeyMoves moves = readMoves();
+    Map<Key, KeyMoves.Move> ended = new TreeMap<>();
     Map<Key, SigningHistory.Entry> merged = new TreeMap<>();
     for (SigningHistory.Entry theirs : history.logs()) {
       Key key = theirs.log().key();
@@ -197,7 +227,18 @@ public final class SlashingProtection implements AutoCloseable {
       }
       SigningHistory.Entry ours = merged.getOrDefault(key, entry(key));
       SigningLog both = merge(ours.log(), theirs);
-      merged.put(key, hasImported(ours, theirs) ? ours : new SigningHistory.Entry(both, false));
+      long count = moves.of(key).count();
+      long theirCount = history.moves().get(key) instanceof KeyMoves.Move it ? it.count() : count;
+      boolean isOlder = theirCount < count && ours.log().joining(theirs.log()).equals(ours.log());
+      if (!(ours.retired() && isOlder)) {
+        ended.put(key, new KeyMoves.Move(Math.max(count, theirCount), null));
+        merged.put(key, hasImported(ours, theirs) ? ours : new SigningHistory.Entry(both, false));
+      }
+    }
+    try {
+      moves.save(ended);
+    } catch (IOException e) {
+      throw writeFailure(e);
     }
     replace(merged.values(), next -> isOrWasAtWork(next) || !standsBack(next));
   }

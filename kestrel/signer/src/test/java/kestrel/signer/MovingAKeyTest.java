@@ -5,7 +5,9 @@ import static kestrel.signer.Machine.prevote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.signing.Claim;
@@ -13,6 +15,8 @@ import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MovingAKeyTest {
@@ -109,5 +113,76 @@ class MovingAKeyTest {
     to.openLogs().importHistory(from.openLogs().export());
 
     assertThat(to.logAtStart()).isEqualTo(working).matches(SigningLog::trusted);
+  }
+
+  static Stream<Arguments> pairsOfPurposes() {
+    List<String> purposes = List.of("", "keys remove", "a switch to /a", "a switch to /b");
+    return purposes.stream().flatMap(one -> purposes.stream().map(two -> Arguments.of(one, two)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("pairsOfPurposes")
+  void whereverTheFirstExportDiesOnlyOnePurposeGetsATrustedLog(String first, String second)
+      throws Exception {
+    boolean hasFinished = false;
+    for (int steps = 0; !hasFinished; steps++) {
+      Machine from = Machine.trusted();
+      from.start().carryOut(prevote(4, 1));
+      SlashingProtection logs = from.openLogs();
+      from.logDisk.failAfter(steps);
+      try {
+        hasFinished = isTrusted(logs.export(List.of(KEY), first));
+      } catch (SignerException.WriteFailed _) {
+        assertThat(steps).isLessThan(20);
+      }
+
+      boolean isSecondTrusted = isTrusted(from.openLogs().export(List.of(KEY), second));
+      boolean isFirstTrusted = isTrusted(from.openLogs().export(List.of(KEY), first));
+
+      assertThat(isFirstTrusted || isSecondTrusted).isTrue();
+      assertThat(isFirstTrusted && isSecondTrusted).isEqualTo(first.equals(second));
+      assertThat(isFirstTrusted || !hasFinished).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOlderHistoryDoesNotWakeAKeyThatHasLeftAgain(boolean hasVoted) throws Exception {
+    SigningHistory older = exportAfter(Machine.trusted(), prevote(4, 1));
+    Machine between = new Machine();
+    between.openLogs().importHistory(older);
+    SigningHistory later = exportAfter(between, hasVoted ? prevote(5, 1) : List.of());
+
+    between.openLogs().importHistory(older);
+
+    assertThat(between.start().logs()).isEmpty();
+    assertThat(between.openLogs().export().toJson()).isEqualTo(later.toJson());
+  }
+
+  @Test
+  void aRunningProcessGivesOnlyOneTrustedLogToo() throws Exception {
+    Signer running = Machine.trusted().start();
+    List<Boolean> trusted = new ArrayList<>();
+    for (String purpose : List.of("one", "another", "one")) {
+      var result = running.change(new KeyChange.Export(List.of(KEY), purpose));
+      trusted.add(isTrusted(running.withPresentLogs(result).history()));
+    }
+
+    assertThat(trusted).containsExactly(true, false, true);
+  }
+
+  @Test
+  void aKeyThatComesStraightBackIsTrusted() throws Exception {
+    Machine home = Machine.trusted();
+    Machine away = new Machine();
+    away.openLogs().importHistory(exportAfter(home, prevote(4, 1)));
+
+    home.openLogs().importHistory(exportAfter(away, List.of()));
+
+    assertThat(home.logAtStart().trusted()).isTrue();
+  }
+
+  private static boolean isTrusted(SigningHistory history) throws SignerException {
+    return SigningHistory.fromJson(history.toJson()).logs().getFirst().log().trusted();
   }
 }

@@ -1,9 +1,12 @@
 package kestrel.node.keys;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collection;
 import java.util.List;
 import kestrel.crypto.Key;
 import kestrel.signer.KeyChange;
+import kestrel.signer.KeyMoves;
 import kestrel.signer.SignerException;
 import kestrel.signer.SigningHistory;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * in its own {@link Keystore}.
  *
  * @param history that comes with the keys to add, as S11's file
+ * @param purpose of an export
  */
-public record KeyRequest(Kind kind, List<String> keys, @Nullable String history) {
+public record KeyRequest(
+    Kind kind, List<String> keys, @Nullable String history, @Nullable String purpose) {
   public enum Kind {
     ADD,
     GENERATE,
@@ -30,7 +35,14 @@ public record KeyRequest(Kind kind, List<String> keys, @Nullable String history)
 
   public static KeyRequest of(Kind kind, Collection<Key> keys, @Nullable SigningHistory history) {
     return new KeyRequest(
-        kind, keys.stream().map(Key::toString).toList(), history == null ? null : history.toJson());
+        kind,
+        keys.stream().map(Key::toString).toList(),
+        history == null ? null : history.toJson(),
+        null);
+  }
+
+  public static KeyRequest export(Collection<Key> keys, String purpose) {
+    return new KeyRequest(Kind.EXPORT, keys.stream().map(Key::toString).toList(), null, purpose);
   }
 
   KeyChange toChange(Keystore keystore) throws SignerException {
@@ -41,7 +53,7 @@ public record KeyRequest(Kind kind, List<String> keys, @Nullable String history)
               keystore.seedsUnasked(named),
               history == null ? null : SigningHistory.fromJson(history));
       case GENERATE -> new KeyChange.Generate(keystore.seedsUnasked(named));
-      case EXPORT -> new KeyChange.Export(named);
+      case EXPORT -> new KeyChange.Export(named, requireNonNullElse(purpose, KeyMoves.Move.PLAIN));
       case LIST -> new KeyChange.Look();
     };
   }
