@@ -624,3 +624,41 @@ test("a history may begin with a byte order mark", async (context) => {
   const heir = await run((logs) => logs.importFrom(file), { folder: `${folder}-heir` });
   assert.equal(heir.trusted, true);
 });
+
+const exportedIn = (file: string) => JSON.parse(readFileSync(file, "utf8")).logs[0];
+
+test("an export may be repeated for its purpose, and for any other gives no trust", async (context) => {
+  const { run, file } = await machine(context);
+  const outcomes = [];
+  for (const purpose of ["a switch", "a switch", "", "a switch"]) {
+    await run((logs) => logs.exportTo(file, purpose));
+    const { trusted, retired_for, moves } = exportedIn(file);
+    assert.deepEqual([retired_for, moves], ["a switch", 1]);
+    outcomes.push(trusted);
+  }
+  assert.deepEqual(outcomes, [true, true, false, true]);
+});
+
+test("an export's purpose outlasts a crash just after the mirror has retired the key", async (context) => {
+  const { run, file } = await machine(context);
+  await run(async (logs) => {
+    const mirrors = logs["mirrors"];
+    const write = mirrors.write.bind(mirrors);
+    mirrors.write = (due) => write(due).then(() => Promise.reject(new Error("a crash")));
+    await assert.rejects(logs.exportTo(file, "a switch"), /a crash/);
+  });
+  await run((logs) => logs.exportTo(file));
+  assert.equal(exportedIn(file).trusted, false);
+  await run((logs) => logs.exportTo(file, "a switch"));
+  assert.deepEqual([exportedIn(file).trusted, exportedIn(file).moves], [true, 1]);
+});
+
+test("an import that is repeated after the key has moved on wakes nothing, but its return does", async (context) => {
+  const [first, second] = [await machine(context), await machine(context)];
+  await first.run((logs) => logs.exportTo(first.file));
+  await second.run((logs) => logs.importFrom(first.file));
+  await second.run((logs) => logs.exportTo(second.file));
+  assert.equal((await second.run((logs) => logs.importFrom(first.file))).retired, true);
+  const { retired, trusted } = await first.run((logs) => logs.importFrom(second.file));
+  assert.deepEqual([retired, trusted, exportedIn(second.file).moves], [false, true, 2]);
+});

@@ -10,6 +10,7 @@ import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
 import { SigningLog, type LogJson } from "../core/signing/log.js";
+import { movesIn, type Moves } from "./moves.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
 
 const FORMAT = "tessera-history-1";
@@ -17,19 +18,19 @@ const FORMAT = "tessera-history-1";
 export interface History {
   format: string;
   genesis: Hash;
-  logs: LogJson[];
+  logs: (LogJson & Partial<Moves>)[];
 }
 
 export function history(genesis: Hash, logs: Iterable<SigningLog>): History {
   return { format: FORMAT, genesis, logs: [...logs].map((log) => log.toJSON()) };
 }
 
-function parseHistory(text: string, genesis: Hash, path: string): SigningLog[] {
+function parseHistory(text: string, genesis: Hash, path: string): [SigningLog, Moves][] {
   try {
     const parsed = JSON.parse(text) as History;
     if (parsed.format !== FORMAT) throw new Error(`its format is not ${FORMAT}`);
     if (parsed.genesis.toLowerCase() !== genesis) throw new Error("it is for another genesis");
-    return parsed.logs.map(SigningLog.fromJSON);
+    return parsed.logs.map((json) => [SigningLog.fromJSON(json), movesIn(json)]);
   } catch (error) {
     throw new Error(`cannot use the signing history in ${path}: ${(error as Error).message}`);
   }
@@ -59,6 +60,7 @@ const isAtWork = ({ trusted, retired }: LogJson | SigningLog) => trusted && !ret
 export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
+  private readonly moves = new Map<Key, Moves>();
   private readonly mirrors: Mirrors;
   /** Only this says what is trusted or retired. What was signed since it was written is in the bundle. */
   private readonly file: string;
@@ -96,7 +98,10 @@ export class SigningFolder {
 
   private async load(): Promise<void> {
     const { keys, autoResume } = this.options;
-    for (const log of await this.readLogs()) this.logs.set(log.key, log);
+    for (const [log, moves] of await this.readLogs()) {
+      this.logs.set(log.key, log);
+      this.moves.set(log.key, moves);
+    }
     const missing = keys.filter((key) => !this.logs.has(key));
     // A log whose bundle is lost or damaged is merely old, and its mirror has the rest (S10).
     for (const logs of this.bundle.read()) for (const [key, log] of logs) this.log(key).absorb(log);
@@ -120,7 +125,7 @@ export class SigningFolder {
     await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
   }
 
-  private async readLogs(): Promise<SigningLog[]> {
+  private async readLogs(): Promise<[SigningLog, Moves][]> {
     const stored = await readIfPresent(this.file);
     if (!stored) return [];
     const text = ifIntact(FORMAT, stored)?.toString();
@@ -131,6 +136,15 @@ export class SigningFolder {
   log(key: Key): SigningLog {
     if (!this.logs.has(key)) this.logs.set(key, new SigningLog(key));
     return this.logs.get(key)!;
+  }
+
+  private movesOf(key: Key): Moves {
+    return this.moves.get(key) ?? movesIn();
+  }
+
+  private withMoves(logs: Iterable<SigningLog>): History {
+    const plain = history(this.options.genesis, logs);
+    return { ...plain, logs: plain.logs.map((log) => ({ ...log, ...this.movesOf(log.key) })) };
   }
 
   get own(): SigningLog[] {
@@ -165,7 +179,7 @@ export class SigningFolder {
 
   /** All keys share one file, so twenty keys cost one write. Gives the node's own, as saved. */
   private async saveLogs(): Promise<LogJson[]> {
-    const text = JSON.stringify(history(this.options.genesis, this.logs.values()));
+    const text = JSON.stringify(this.withMoves(this.logs.values()));
     // A log may change during the wait, and no mirror may be ahead of what was saved.
     const copies = this.own.map((log) => log.toJSON());
     this.keysAtWork = new Set(copies.filter(isAtWork).map(({ key }) => key));
@@ -174,24 +188,41 @@ export class SigningFolder {
     return copies;
   }
 
-  async exportTo(path: string): Promise<void> {
+  async exportTo(path: string, purpose = ""): Promise<void> {
     ensurePlainFile(path);
     const due = this.own.filter((log) => !log.retired && !this.standsBack(log));
+    for (const { key } of this.own.filter(({ retired }) => !retired))
+      this.moves.set(key, { retired_for: purpose, moves: this.movesOf(key).moves + 1 });
+    // The mirror's word alone retires a log, so its purpose must be durable before that.
+    await this.saveLogs();
     for (const log of this.own) log.retired = true;
     await this.mirrors.write(due.map((log) => log.toJSON()));
     await this.saveLogs();
-    await exportFile(path, JSON.stringify(history(this.options.genesis, this.own), null, 2));
+    const exported = this.withMoves(this.own);
+    for (const log of exported.logs.filter(({ retired_for }) => retired_for !== purpose)) {
+      log.trusted = false;
+      report(`${log.key} was retired for another purpose, so ${path} gives it as not trusted`);
+    }
+    await exportFile(path, JSON.stringify(exported, null, 2));
   }
 
   async importFrom(path: string): Promise<void> {
     const due = [];
-    for (const theirs of parseHistory(readText(path), this.options.genesis, path)) {
+    for (const [theirs, { moves }] of parseHistory(readText(path), this.options.genesis, path)) {
       const log = this.log(theirs.key);
       const conflict = log.conflictWith(theirs);
       if (conflict) {
         const where = `set ${conflict.setId}, round ${conflict.round}`;
         throw new Error(`${path} conflicts with the log of ${log.key} in ${where}`);
       }
+      const ownMoves = this.movesOf(log.key).moves;
+      if (log.retired && moves < ownMoves && !log.lacksAnyOf(theirs)) {
+        report(
+          `${log.key} stays retired, since it was exported from here after ${path} was written`,
+        );
+        continue;
+      }
+      this.moves.set(log.key, { retired_for: null, moves: Math.max(moves, ownMoves) });
       const isRepeated =
         theirs.retired &&
         (theirs.trusted || theirs.exceedsTerm(log.term)) &&
