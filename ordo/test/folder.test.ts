@@ -662,3 +662,13 @@ test("an import that is repeated after the key has moved on wakes nothing, but i
   const { retired, trusted } = await first.run((logs) => logs.importFrom(second.file));
   assert.deepEqual([retired, trusted, exportedIn(second.file).moves], [false, true, 2]);
 });
+
+test("a key comes back from an earlier release, whose file counts no moves", async (context) => {
+  const { run, file } = await machine(context);
+  await run((logs) => logs.exportTo(file));
+  const withoutMoves = (name: string, value: unknown) =>
+    ["moves", "retired_for"].includes(name) ? undefined : value;
+  writeFileSync(file, JSON.stringify(JSON.parse(readFileSync(file, "utf8"), withoutMoves)));
+  const { retired, trusted } = await run((logs) => logs.importFrom(file));
+  assert.deepEqual([retired, trusted], [false, true]);
+});

@@ -25,7 +25,7 @@ export function history(genesis: Hash, logs: Iterable<SigningLog>): History {
   return { format: FORMAT, genesis, logs: [...logs].map((log) => log.toJSON()) };
 }
 
-function parseHistory(text: string, genesis: Hash, path: string): [SigningLog, Moves][] {
+function parseHistory(text: string, genesis: Hash, path: string): [SigningLog, Partial<Moves>][] {
   try {
     const parsed = JSON.parse(text) as History;
     if (parsed.format !== FORMAT) throw new Error(`its format is not ${FORMAT}`);
@@ -60,7 +60,7 @@ const isAtWork = ({ trusted, retired }: LogJson | SigningLog) => trusted && !ret
 export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
-  private readonly moves = new Map<Key, Moves>();
+  private readonly moves = new Map<Key, Partial<Moves>>();
   private readonly mirrors: Mirrors;
   /** Only this says what is trusted or retired. What was signed since it was written is in the bundle. */
   private readonly file: string;
@@ -125,7 +125,7 @@ export class SigningFolder {
     await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
   }
 
-  private async readLogs(): Promise<[SigningLog, Moves][]> {
+  private async readLogs(): Promise<[SigningLog, Partial<Moves>][]> {
     const stored = await readIfPresent(this.file);
     if (!stored) return [];
     const text = ifIntact(FORMAT, stored)?.toString();
@@ -139,7 +139,8 @@ export class SigningFolder {
   }
 
   private movesOf(key: Key): Moves {
-    return this.moves.get(key) ?? movesIn();
+    const { retired_for = "", moves = 0 } = this.moves.get(key) ?? {};
+    return { retired_for, moves };
   }
 
   private withMoves(logs: Iterable<SigningLog>): History {
@@ -208,7 +209,7 @@ export class SigningFolder {
 
   async importFrom(path: string): Promise<void> {
     const due = [];
-    for (const [theirs, { moves }] of parseHistory(readText(path), this.options.genesis, path)) {
+    for (const [theirs, stated] of parseHistory(readText(path), this.options.genesis, path)) {
       const log = this.log(theirs.key);
       const conflict = log.conflictWith(theirs);
       if (conflict) {
@@ -216,6 +217,8 @@ export class SigningFolder {
         throw new Error(`${path} conflicts with the log of ${log.key} in ${where}`);
       }
       const ownMoves = this.movesOf(log.key).moves;
+      // A key must be able to come back from an earlier release, which does not count.
+      const { moves = ownMoves } = stated;
       if (log.retired && moves < ownMoves && !log.lacksAnyOf(theirs)) {
         report(
           `${log.key} stays retired, since it was exported from here after ${path} was written`,

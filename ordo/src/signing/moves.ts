@@ -6,8 +6,8 @@ import { natural } from "../core/codec/scale.js";
 export type Moves = { retired_for: string | null; moves: number };
 
 /** Earlier releases wrote neither. */
-export function movesIn({ retired_for = "", moves = 0 }: Partial<Moves> = {}): Moves {
-  if (retired_for !== null && typeof retired_for !== "string")
+export function movesIn({ retired_for, moves }: Partial<Moves>): Partial<Moves> {
+  if (typeof (retired_for ?? "") !== "string")
     throw new Error("retired_for must be a text, or null");
-  return { retired_for, moves: natural(moves, 2 ** 48) };
+  return { retired_for, moves: moves === undefined ? undefined : natural(moves, 2 ** 48) };
 }
