@@ -9,6 +9,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hex;
+import kestrel.files.DurableFiles;
 import kestrel.signer.Signer;
 import kestrel.signer.SigningHistory;
 import lab.ledger.Accounts;
@@ -61,6 +62,41 @@ class OperatingTest {
       other.stop();
       copyTheChain(other);
     }
+  }
+
+  @Test
+  void aSwitchInEitherDirectionLeavesBehindWhatWasExported() throws Exception {
+    Site.writeGenesis(root);
+    List<byte[]> both = List.of(VALIDATORS.secret(0), VALIDATORS.secret(1));
+    Site kestrel = new Site(root, "kestrel", Client.KESTREL, both, List.of(), Map.of());
+    Site ordo =
+        new Site(
+            root,
+            "ordo",
+            Client.ORDO,
+            List.of(),
+            List.of(),
+            Map.of("validator.seed_file", "seeds.txt", "validator.mirror", "mirror"));
+    DurableFiles.writePrivate(ordo.folder.resolve("seeds.txt"), "");
+    String history = root.resolve("history.json").toString();
+    kestrel.run("history", "trust");
+    for (Site site : List.of(kestrel, ordo)) {
+      try (site) {
+        site.start();
+        site.await("tessera_status", _ -> true);
+        site.stop();
+      }
+    }
+    kestrel.run("history", "export", "--key", MOVED_KEY, "--file", history);
+
+    assertThat(kestrel.run("switch", "to-ordo", "--ordo-config", ordo.config()))
+        .contains(MOVED_KEY + " had left already", " is trusted");
+    assertThat(ordo.folder.resolve("seeds.txt")).content().doesNotContain(MOVED_SEED);
+
+    ordo.run("history", "export", "--file", history);
+    assertThat(kestrel.refusalOf("switch", "from-ordo", "--ordo-config", ordo.config()))
+        .contains("every key had left already");
+    assertThat(kestrel.run("keys", "list")).hasLineCount(1).contains(MOVED_KEY);
   }
 
   @Test

@@ -115,7 +115,7 @@ sealed interface SwitchEndpoint {
       if (start(line, output).onExit().join().exitValue() != 0) {
         throw new OperatorError(
             String.join(" ", line)
-                + " failed. Is Ordo stopped, and as new as this Kestrel? Then run the switch again.");
+                + " failed. Is Ordo stopped? Is it as new as this Kestrel? Then run the switch again.");
       }
     }
 
