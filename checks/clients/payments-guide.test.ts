@@ -62,6 +62,8 @@ test("the office books each deposit once, across a kill that tore its book", asy
   await run(`SHOP=${SHOP}`, list);
   let office = shop.startOffice(site.genesis, [socketOf(node)]);
   await staged("the first deposit is booked", () => shop.deposits().length > 0);
+  const second = shop.startOffice(site.genesis, [socketOf(node)]);
+  await staged("a second run is refused", () => second.exitCode === 1);
   office.kill("SIGKILL");
   await once(office, "exit");
   appendFileSync(`${shop.folder}/office.book`, '{"next":"999-0","depos');
