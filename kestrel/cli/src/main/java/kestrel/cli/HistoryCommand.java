@@ -48,12 +48,13 @@ final class HistoryCommand {
       @Option(
               names = "--for",
               paramLabel = "TEXT",
-              defaultValue = KeyMoves.Move.PLAIN,
               description =
                   "Its purpose. Only an export for the same one gives these logs as trusted again.")
-          String purpose)
+          @Nullable String stated)
       throws IOException, SignerException {
     Config config = options.read();
+    String purpose =
+        stated != null ? stated : named == null ? KeyMoves.Move.PLAIN : "history export --key";
     // All the keys go only from a node that is stopped, so that no slip can stop them all.
     SigningHistory history =
         named == null ? exportAll(config, purpose) : new NodeLogs(config).export(named, purpose);

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers each key's last move, beside the logs, so that one retirement gives the right to sign
- * to only one other node (S11). It is written before the logs that it speaks of.
+ * to only one other node (S11).
  */
 public final class KeyMoves {
   private static final String NAME = "moves";
 
   /**
    * @param count how often the key has been exported, from this node or from earlier ones
-   * @param purpose what its log was retired for, or null if it has been imported since
+   * @param purpose what its log was retired for, or null if no export may give its trust again
    */
   public record Move(long count, @Nullable String purpose) {
     /** The purpose of an export that names none. */

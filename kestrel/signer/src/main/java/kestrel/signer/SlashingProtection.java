@@ -172,9 +172,13 @@ public final class SlashingProtection implements AutoCloseable {
             .toList();
     KeyMoves moves = readMoves();
     Map<Key, KeyMoves.Move> begun = new TreeMap<>();
-    for (SigningHistory.Entry entry : retiring) {
-      Key key = entry.log().key();
-      begun.put(key, new KeyMoves.Move(moves.of(key).count() + 1, purpose));
+    for (Key key : retiring.isEmpty() ? List.<Key>of() : named) {
+      KeyMoves.Move last = moves.of(key);
+      if (!entry(key).retired()) {
+        begun.put(key, new KeyMoves.Move(last.count() + 1, purpose));
+      } else if (purpose.equals(last.purpose())) {
+        begun.put(key, new KeyMoves.Move(last.count(), null)); // This export repeats none.
+      }
     }
     put(retiring);
     try {
@@ -211,7 +215,8 @@ public final class SlashingProtection implements AutoCloseable {
 
   /**
    * S11. Every key in the file must be one of this node's, or it would have no mirror. A key that
-   * has left again since the file was written stays retired.
+   * has left again since the file was written stays retired, and its own last export gives no
+   * trust.
    */
   public void importHistory(SigningHistory history) throws SignerException {
     if (!history.genesisHash().equals(genesisHash)) {
@@ -228,19 +233,25 @@ public final class SlashingProtection implements AutoCloseable {
       SigningHistory.Entry ours = merged.getOrDefault(key, entry(key));
       SigningLog both = merge(ours.log(), theirs);
       long count = moves.of(key).count();
-      long theirCount = history.moves().get(key) instanceof KeyMoves.Move it ? it.count() : count;
-      boolean isOlder = theirCount < count && ours.log().joining(theirs.log()).equals(ours.log());
-      if (!(ours.retired() && isOlder)) {
-        ended.put(key, new KeyMoves.Move(Math.max(count, theirCount), null));
-        merged.put(key, hasImported(ours, theirs) ? ours : new SigningHistory.Entry(both, false));
+      KeyMoves.Move move = history.moves().get(key);
+      boolean isNoNewer =
+          ours.retired()
+              && move != null
+              && move.count() <= count
+              && ours.log().joining(theirs.log()).equals(ours.log());
+      if (isNoNewer && move != null && move.count() < count) {
+        continue;
       }
+      SigningLog woken = both.withTrust(both.trusted() && !isNoNewer);
+      merged.put(key, hasImported(ours, theirs) ? ours : new SigningHistory.Entry(woken, false));
+      ended.put(key, new KeyMoves.Move(Math.max(count, move == null ? 0 : move.count()), null));
     }
+    replace(merged.values(), next -> isOrWasAtWork(next) || !standsBack(next));
     try {
       moves.save(ended);
     } catch (IOException e) {
       throw writeFailure(e);
     }
-    replace(merged.values(), next -> isOrWasAtWork(next) || !standsBack(next));
   }
 
   /** S1: keys that were just generated get trusted logs. */

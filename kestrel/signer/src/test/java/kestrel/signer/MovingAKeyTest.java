@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.crypto.Key;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
@@ -169,6 +170,33 @@ class MovingAKeyTest {
     }
 
     assertThat(trusted).containsExactly(true, false, true);
+  }
+
+  @Test
+  void aNodesOwnExportWakesItsKeyWithoutTrust() throws Exception {
+    Machine machine = Machine.trusted();
+    SigningHistory own = exportAfter(machine, prevote(4, 1));
+
+    machine.openLogs().importHistory(own);
+
+    assertThat(machine.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  void anExportThatRetiresAKeyRepeatsNoEarlierOne() throws Exception {
+    Machine machine = Machine.trusted();
+    machine.openLogs().export();
+    Key later = Signer.keyOf(Hash.of(Machine.SEED).toBytes());
+    machine.cutPower(0);
+    SlashingProtection logs =
+        SlashingProtection.open(
+            Machine.GENESIS, List.of(KEY, later), machine.logDisk, machine.mirrorDisk, true);
+    logs.trust(List.of(later));
+
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(logs.export().logs())
+          .allMatch(it -> it.log().trusted() == it.log().key().equals(later));
+    }
   }
 
   @Test
