@@ -25,6 +25,7 @@ Ordo is the reference node of Tessera.
     --discard-history                     Make a folder that keeps every state let old ones go
   identity --config FILE                  Print the identity that a signer must know this node by
   history export --config FILE --file F   Retire the keys, and write their history (spec S11)
+    --key KEY                             Only that key, and the others go on voting. May be repeated
     --for TEXT                            Name its purpose. A key that was retired for another is not trusted
   history import --config FILE --file F   Take over that history
   history trust --config FILE             Trust the logs. This can cause double signing (S10)
@@ -51,6 +52,7 @@ async function main(): Promise<void> {
       plant: { type: "string", default: "" },
       config: { type: "string" },
       file: { type: "string" },
+      key: { type: "string", multiple: true },
       for: { type: "string" },
       round: { type: "string" },
       "give-up-above": { type: "string" },
@@ -84,7 +86,13 @@ async function main(): Promise<void> {
     case "identity":
       return printIdentity(config());
     case "history export":
-      return withLogs(config(), (logs) => logs.exportTo(required("file"), values.for));
+      return withLogs(config(), (logs) =>
+        logs.exportTo(
+          required("file"),
+          values.for,
+          values.key?.map((key) => key.toLowerCase()),
+        ),
+      );
     case "history import":
       return withLogs(config(), (logs) => logs.importFrom(required("file")));
     case "history trust":

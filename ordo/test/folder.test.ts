@@ -498,7 +498,8 @@ test("an export retires the log for good, and an import keeps all that it bars",
 test("an import that is not the latest, or not retired, is untrusted, and a conflict is refused", async (context) => {
   const old = await machine(context);
   await old.run((logs) => logs.exportTo(old.file));
-  const text = readFileSync(old.file, "utf8");
+  // Each heir has exported the key once, so this comes back from a second move.
+  const text = readFileSync(old.file, "utf8").replace('"moves": 1', '"moves": 2');
   async function imports(file: string, sign = (_: SigningLog) => {}, isRestored = false) {
     const heir = await machine(context);
     await heir.change(sign);
@@ -670,5 +671,47 @@ test("a key comes back from an earlier release, whose file counts no moves", asy
     ["moves", "retired_for"].includes(name) ? undefined : value;
   writeFileSync(file, JSON.stringify(JSON.parse(readFileSync(file, "utf8"), withoutMoves)));
   const { retired, trusted } = await run((logs) => logs.importFrom(file));
+  assert.deepEqual([retired, trusted], [false, true]);
+});
+
+test("an export of named keys leaves the others at work, and no later export trusts them again", async (context) => {
+  const { run, file } = await machine(context);
+  const all = { keys: [key, member(1).key, member(2).key] };
+  await run((logs) => logs.setTrust(true), all);
+  async function exported(purpose?: string, keys?: string[]) {
+    await run((logs) => logs.exportTo(file, purpose, keys), all);
+    return JSON.parse(readFileSync(file, "utf8")).logs.map((it: SigningLog) => it.trusted);
+  }
+  await assert.rejects(exported(undefined, [ZERO_HASH]), /not one of this node's keys/);
+  assert.deepEqual(await exported(undefined, [key]), [true]);
+  await run(
+    async ({ own }) =>
+      assert.deepEqual(own.map((it) => [it.trusted, it.retired]).slice(1), [
+        [true, false],
+        [true, false],
+      ]),
+    all,
+  );
+  assert.deepEqual(await exported("", all.keys.slice(1, 2)), [true]);
+  for (const _ of "ab") assert.deepEqual(await exported(), [false, false, true]);
+});
+
+test("a node's own export wakes its key as untrusted", async (context) => {
+  const { run, file } = await machine(context);
+  await run((logs) => logs.exportTo(file));
+  const { retired, trusted } = await run((logs) => logs.importFrom(file));
+  assert.deepEqual([retired, trusted], [false, false]);
+});
+
+test("a return that is cut short before the mirror is written can be repeated", async (context) => {
+  const [first, second] = [await machine(context), await machine(context)];
+  await first.run((logs) => logs.exportTo(first.file));
+  await second.run((logs) => logs.importFrom(first.file));
+  await second.run((logs) => logs.exportTo(second.file));
+  await first.run(async (logs) => {
+    logs["mirrors"].write = () => Promise.reject(new Error("a crash"));
+    await assert.rejects(logs.importFrom(second.file), /a crash/);
+  });
+  const { retired, trusted } = await first.run((logs) => logs.importFrom(second.file));
   assert.deepEqual([retired, trusted], [false, true]);
 });

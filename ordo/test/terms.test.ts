@@ -171,13 +171,11 @@ test("history trust raises the term above the stored blocks, and the key is admi
 
 test("with auto_resume off, a start untrusts a log, and a command does not", async (context) => {
   const settings = { seed_file: "seeds.txt", mirror: "mirror", auto_resume: false };
-  const node = testnet(context, 2).add([0], {}, {}, settings);
-  node.command("history", "trust");
+  const net = testnet(context, 2);
+  const [old, node] = [net.add([0], {}, {}, settings), net.add([0], {}, {}, settings)];
+  old.command("history", "trust");
   const file = join(node.folder, "history.json");
-  assert.match(
-    node.command("history", "export", "--file", file).stdout,
-    / is trusted, and retired/,
-  );
+  assert.match(old.command("history", "export", "--file", file).stdout, / is trusted, and retired/);
   assert.match(node.command("history", "import", "--file", file).stdout, / is trusted\n/);
   assert.equal((await node.start().reaches("it answers", () => true)).keys[0].trusted, false);
 });

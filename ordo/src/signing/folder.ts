@@ -189,26 +189,36 @@ export class SigningFolder {
     return copies;
   }
 
-  async exportTo(path: string, purpose = ""): Promise<void> {
+  /** Of the named keys, or else of all. */
+  async exportTo(path: string, stated?: string, keys?: Key[]): Promise<void> {
     ensurePlainFile(path);
-    const due = this.own.filter((log) => !log.retired && !this.standsBack(log));
-    for (const { key } of this.own.filter(({ retired }) => !retired))
-      this.moves.set(key, { retired_for: purpose, moves: this.movesOf(key).moves + 1 });
+    const unknown = keys?.find((key) => !this.options.keys.includes(key));
+    if (unknown !== undefined) throw new Error(`${unknown} is not one of this node's keys`);
+    const purpose = stated ?? (keys ? "history export --key" : "");
+    const logs = this.own.filter(({ key }) => keys?.includes(key) ?? true);
+    const due = logs.filter((log) => !log.retired && !this.standsBack(log));
+    const isRepeat = logs.every(({ retired }) => retired);
+    for (const { key, retired } of isRepeat ? [] : logs) {
+      const { retired_for, moves } = this.movesOf(key);
+      if (!retired) this.moves.set(key, { retired_for: purpose, moves: moves + 1 });
+      else if (retired_for === purpose) this.moves.set(key, { retired_for: null, moves });
+    }
     // The mirror's word alone retires a log, so its purpose must be durable before that.
     await this.saveLogs();
-    for (const log of this.own) log.retired = true;
+    for (const log of logs) log.retired = true;
     await this.mirrors.write(due.map((log) => log.toJSON()));
     await this.saveLogs();
-    const exported = this.withMoves(this.own);
+    const exported = this.withMoves(logs);
     for (const log of exported.logs.filter(({ retired_for }) => retired_for !== purpose)) {
       log.trusted = false;
-      report(`${log.key} was retired for another purpose, so ${path} gives it as not trusted`);
+      report(`${log.key} was retired by another export, so ${path} gives it as not trusted`);
     }
     await exportFile(path, JSON.stringify(exported, null, 2));
   }
 
   async importFrom(path: string): Promise<void> {
     const due = [];
+    const moved = new Map<Key, Moves>();
     for (const [theirs, stated] of parseHistory(readText(path), this.options.genesis, path)) {
       const log = this.log(theirs.key);
       const conflict = log.conflictWith(theirs);
@@ -218,27 +228,32 @@ export class SigningFolder {
       }
       const ownMoves = this.movesOf(log.key).moves;
       // A key must be able to come back from an earlier release, which does not count.
-      const { moves = ownMoves } = stated;
-      if (log.retired && moves < ownMoves && !log.lacksAnyOf(theirs)) {
+      const lead =
+        log.retired && !log.lacksAnyOf(theirs) ? (stated.moves ?? Infinity) - ownMoves : Infinity;
+      if (lead < 0) {
         report(
           `${log.key} stays retired, since it was exported from here after ${path} was written`,
         );
         continue;
       }
-      this.moves.set(log.key, { retired_for: null, moves: Math.max(moves, ownMoves) });
+      if (lead === 0) report(`${log.key} is not trusted, since ${path} is this node's own export`);
+      moved.set(log.key, { retired_for: null, moves: Math.max(stated.moves ?? 0, ownMoves) });
       const isRepeated =
         theirs.retired &&
         (theirs.trusted || theirs.exceedsTerm(log.term)) &&
         !log.lacksAnyOf(theirs);
       if (isRepeated && isAtWork(log)) continue;
       const stoodBack = this.standsBack(log);
-      log.trusted = theirs.trusted && theirs.retired && theirs.accountsFor(log);
+      log.trusted = lead > 0 && theirs.trusted && theirs.retired && theirs.accountsFor(log);
       log.retired = false;
       log.absorb(theirs);
       if (!stoodBack || !this.standsBack(log)) due.push(log.toJSON());
     }
     await this.saveLogs();
     await this.mirrors.write(due);
+    // Only now, or a repeat of an import that was cut short would look like the node's own export.
+    for (const [key, moves] of moved) this.moves.set(key, moves);
+    await this.saveLogs();
   }
 
   private standsBack(log: SigningLog): boolean {
