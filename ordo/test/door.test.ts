@@ -150,6 +150,16 @@ test("one sender's heavy run does not make the expiring long, as many senders' w
   assert.equal(tills(), 0);
 });
 
+test("the whole of that run counts once it has waited SOON", async (context) => {
+  const { send, submit, fresh, carry } = start(context);
+  const tills = () => fresh(200).filter((it) => send(it, it)).length;
+  submit(...run("heavy", 0, 260).map((it) => `${it} 4000 100`));
+  await carry(7, 1);
+  assert.equal(tills(), 200);
+  await carry(1, 1);
+  assert.equal(tills(), 2000 / 16);
+});
+
 test("an era must outlast the ready places twice, and LATE and 8 blocks while the node is crowded", (context) => {
   const { send, submit, fresh, node, wait, pool } = start(context);
   const passes = (blocksLeft: number) => {

@@ -128,11 +128,12 @@ export class Door {
 
   private get areExpiringLong(): boolean {
     const { queues, expiringNextPlaces } = this.node.pool;
-    if (queues.expiring.places < this.littlePlaces) return false;
-    return (
-      this.waitMillis(queues.expiring, expiringNextPlaces, this.paces.ofNetwork) >=
-      this.millisOf(LATE)
-    );
+    const { expiring } = queues;
+    if (expiring.places < this.littlePlaces) return false;
+    const pace = this.paces.ofNetwork;
+    const isYoung = this.waitMillis(expiring, 0, pace) < this.millisOf(SOON);
+    const places = isYoung ? expiringNextPlaces : expiring.places;
+    return this.waitMillis(expiring, places, pace) >= this.millisOf(LATE);
   }
 
   private isEraTooShort(transaction: Transaction, isCrowded: boolean): boolean {
