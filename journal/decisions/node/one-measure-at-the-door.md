@@ -1,0 +1,43 @@
+# One measure at the door
+
+**The problem.** [The door](refusing-early.md) had grown two bounds, a best pace, a least delay, withheld room, surplus by rank and a memory of refusals. Three bugs lay between them:
+[accepted payments expired](../../bugs/fixed/overload-expires-accepted-payments.md), [weight did not count](../../bugs/fixed/door-ignores-weight.md), and [a final payment was refused](../../bugs/fixed/paid-payment-refused-as-busy.md).
+
+## The measure
+
+A queue's wait is the age of its oldest transaction, plus the time that its places need. [The guide](../../../spec/policy/pool.md#admitting-r51) applies that to three queues.
+
+| Option | Verdict |
+|---|---|
+| Bound the backlog, by weight | Not enough, by reasoning. When newcomers outrank it, blocks take the newest, the door refills the same places, and the oldest stay for ever |
+| Count as surplus what leads only by its date | Not built. A priority does not say why it is high, and transfers would still starve batches, which rank lower by kind |
+| Let authors take the oldest first | Not built. A cheap flood would then gain rank by waiting, and older authors would not do it |
+| Close until the earliest `last_block` is safe | Not built. One transaction with an era of 4 would close every door |
+| Add the age of the oldest | **Chosen.** The room shrinks by a block for each block that passes something over, whatever the reason. Every node sees the same pool, so all close together |
+
+The age also does what "held" did: a burst may fill the whole bound, and a lasting overload only about half.
+
+A weight comes from the fee query, since `validate` gives none and the program could not change. It is halved, as a batch of 100 pays for 80 million and uses about 30.
+
+Deleted: the second bound, held addresses, the delay, withheld room, surplus, `ReadyRanks` and `RefusedLately`.
+Kept: the pace, of the network and of each address, and the rule for a socket that cannot be emptied, which [`comeback` needed](wallets-that-come-back.md).
+`Load`, `BlockLimit`, `ImportPace`, `HeavySlots`, `AdmissionQueue` and `Fitness` decide nothing about a client. They say what a node builds, imports and fetches, and were not touched.
+
+## What we got wrong first
+
+- The queue of the expiring counted every ready transaction. A `transferAll` with 260 heavy calls behind it would then have closed every door, for one fee a block. That is by reasoning.
+- Counting only each sender's next one cured that, but senders with runs behind many addresses then waited for 36 blocks in `OverloadTest`, against its bound of 32. So all count once the queue has aged.
+
+## What it costs
+
+- **An address with nothing waiting can now be refused,** when its payment or others might expire. No node can promise both.
+- An address that has had nothing finalized lately starts at 16 waiting, even if its payments outrank the flood. It grows from there with its own pace.
+- While a node is crowded it refuses an era with under 21 blocks left, or 26 on the fast preset. So a period of 16 needs a tip then.
+- An idle node takes 10,000 at once on the default preset, and 7,700 on the fast one, where it took 6,144.
+
+## Limits
+
+- A payment that passes by its tip, or fills a gap, is not held back for the old ones. One that waits behind a gap expires if its sender does not fill that.
+- Light addresses keep a sixteenth of a block at each node. So more than 16 nodes, each offered that much from many addresses, can still starve the oldest.
+- A flood with eras that comes through a node which refuses nothing now narrows every other node to that sixteenth, and to tips. Its sender pays for the blocks that it fills, but an old era is cheap.
+- A ready transaction that no author will take looks like one that is starved, for up to 64 blocks. It needs a genesis whose blocks are smaller than one transaction, or a rival that every author keeps and cannot run.
