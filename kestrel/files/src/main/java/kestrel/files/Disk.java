@@ -14,6 +14,7 @@ public interface Disk extends Closeable {
   /** Takes the folder until {@link #close}, and says whether it was free. */
   boolean lock() throws IOException;
 
+  /** None if there is no such folder. */
   List<String> names() throws IOException;
 
   /** For a file's name. No other call gives the same, in any process that shares the folder. */

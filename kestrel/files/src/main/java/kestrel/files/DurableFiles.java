@@ -17,6 +17,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -51,9 +52,10 @@ public final class DurableFiles {
 
   /** An operator may name a pipe or a device, which is written to and not replaced. */
   public static void write(Path file, Contents contents) throws IOException {
-    if (!Files.exists(file)) {
+    BasicFileAttributes found = Existence.attributesOf(file);
+    if (found == null) {
       replace(file, streaming(contents), Access.USUAL);
-    } else if (Files.isRegularFile(file)) {
+    } else if (found.isRegularFile()) {
       replace(file.toRealPath(), streaming(contents), Access.USUAL);
     } else {
       try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
@@ -67,7 +69,8 @@ public final class DurableFiles {
    */
   public static void write(Path file, Contents contents, Supplier<byte[]> firstBytes)
       throws IOException {
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
+    if (Existence.attributesOf(file) instanceof BasicFileAttributes found
+        && !found.isRegularFile()) {
       throw new IOException(file + " must be a regular file");
     }
     Writing both =
@@ -199,7 +202,7 @@ public final class DurableFiles {
     };
   }
 
-  static void createFolder(Path folder) throws IOException {
+  public static void createFolder(Path folder) throws IOException {
     createFolder(folder, Access.USUAL);
   }
 
@@ -213,7 +216,7 @@ public final class DurableFiles {
   }
 
   private static Path realPathOf(Path file) throws IOException {
-    return Files.exists(file) ? file.toRealPath() : file;
+    return Existence.isThere(file) ? file.toRealPath() : file;
   }
 
   private static Path folderOf(Path file) {

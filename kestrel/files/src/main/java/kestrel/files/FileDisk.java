@@ -8,10 +8,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,7 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A real folder, made when it is first used. */
+/** A real folder, made when it is first locked or written to. */
 public final class FileDisk implements Disk {
   private static final Executor WRITERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-writer").daemon().factory());
@@ -53,9 +56,12 @@ public final class FileDisk implements Disk {
 
   @Override
   public List<String> names() throws IOException {
-    DurableFiles.createFolder(folder);
     try (Stream<Path> files = Files.list(folder)) {
       return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (NoSuchFileException | NotDirectoryException absent) {
+      return List.of();
+    } catch (UncheckedIOException halfway) {
+      throw halfway.getCause();
     }
   }
 
@@ -70,6 +76,10 @@ public final class FileDisk implements Disk {
       return Files.readAllBytes(folder.resolve(name));
     } catch (NoSuchFileException absent) {
       return null;
+    } catch (FileSystemException named) {
+      throw named;
+    } catch (IOException e) {
+      throw new IOException(folder.resolve(name) + ": " + e.getMessage(), e);
     }
   }
 

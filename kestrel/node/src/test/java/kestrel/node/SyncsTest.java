@@ -84,7 +84,8 @@ class SyncsTest {
     try (FileDisk disk = new FileDisk(top.resolve("a/locked"))) {
       assertThat(syncedBy(disk::lock)).containsExactly("a");
     }
-    assertThat(syncedBy(new FileDisk(top.resolve("a/listed"))::names)).containsExactly("a");
+    assertThat(syncedBy(new FileDisk(top.resolve("a/listed"))::names)).isEmpty();
+    assertThat(top.resolve("a/listed")).doesNotExist();
   }
 
   /** Another descriptor may never be told that a write failed. */
