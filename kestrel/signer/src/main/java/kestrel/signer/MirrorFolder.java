@@ -1,6 +1,8 @@
 package kestrel.signer;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import kestrel.crypto.Hash;
@@ -20,6 +22,10 @@ import kestrel.files.RecordFile;
  */
 final class MirrorFolder {
   private static final String SUFFIX = ".mirror";
+  private static final String DAMAGED = ".damaged";
+
+  /** A file that is listed and yet absent so often is a broken link, and no lost race. */
+  private static final int MAX_TRIES = 1000;
 
   /**
    * A file as it was read.
@@ -42,15 +48,42 @@ final class MirrorFolder {
     this.own = new RecordFile(disk, ownName);
   }
 
-  /** All of this chain's files. It begins again if one is taken over meanwhile. */
+  /**
+   * All of this chain's files. It begins again if one is taken over meanwhile.
+   *
+   * @throws IOException if one cannot be read, which is no reason to take it for damaged (S1)
+   */
   List<Source> read() throws IOException {
-    while (true) {
+    for (int tries = 1; ; tries++) {
       List<String> names = names();
-      List<Source> sources = names.stream().map(this::source).toList();
-      if (names.equals(names())) {
-        return sources;
+      try {
+        List<Source> sources = sources(names);
+        if (names.equals(names())) {
+          return sources;
+        }
+      } catch (IOException e) {
+        // A network's file system has an error of its own for a file that another has deleted.
+        boolean hasGone = e instanceof NoSuchFileException || !names.equals(names());
+        if (!hasGone || tries >= MAX_TRIES) {
+          throw e;
+        }
       }
     }
+  }
+
+  private List<Source> sources(List<String> names) throws IOException {
+    List<Source> sources = new ArrayList<>();
+    for (String name : names) {
+      try {
+        sources.add(source(name));
+      } catch (AccessDeniedException e) {
+        // Other users' nodes may share the folder, with keys of their own.
+        if (isOfTheseKeys(name)) {
+          throw e;
+        }
+      }
+    }
+    return sources;
   }
 
   /** Makes the change durable, and says whether it did. If not, a snapshot must take its place. */
@@ -80,6 +113,8 @@ final class MirrorFolder {
         try {
           disk.rename(name, renamed);
           taken.add(renamed);
+        } catch (NoSuchFileException _) {
+          // Another process has taken it over. Its writer may since have written that name again.
         } catch (IOException e) {
           if (names().contains(name)) {
             throw e;
@@ -87,12 +122,28 @@ final class MirrorFolder {
         }
       }
     }
-    own.rewrite(snapshot.of(read()));
-    for (String name : taken) {
-      disk.delete(name);
+    List<Source> sources = read();
+    own.rewrite(snapshot.of(sources));
+    for (Source source : sources) {
+      if (taken.contains(source.name())) {
+        letGo(source);
+      }
     }
     if (!taken.isEmpty()) {
       disk.syncFolder();
+    }
+  }
+
+  /** What is left of a damaged file may be all that an operator has to go by. */
+  private void letGo(Source taken) throws IOException {
+    if (taken.contents().ending() != RecordFile.Ending.DAMAGED) {
+      disk.delete(taken.name());
+      return;
+    }
+    try {
+      disk.rename(taken.name(), taken.name() + DAMAGED);
+    } catch (NoSuchFileException _) {
+      // Another process has taken it over in turn.
     }
   }
 
@@ -111,25 +162,26 @@ final class MirrorFolder {
     return name.equals(keyList + SUFFIX);
   }
 
-  private boolean mayTakeOver(String name) {
-    return isCommonFile(name)
-        ? !Mirror.isReadable(source(name))
-        : isOfAWriter(name) && !name.equals(ownName);
+  private boolean mayTakeOver(String name) throws IOException {
+    if (!isCommonFile(name)) {
+      return isOfAWriter(name) && !name.equals(ownName);
+    }
+    try {
+      return !Mirror.isReadable(source(name));
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
-  private Source source(String name) {
-    RecordFile.Contents contents;
-    try {
-      contents = new RecordFile(disk, name).read();
-    } catch (IOException unreadable) {
-      contents = null;
+  private Source source(String name) throws IOException {
+    if (new RecordFile(disk, name).read() instanceof RecordFile.Contents contents) {
+      return new Source(name, isOfTheseKeys(name), contents);
     }
-    return new Source(
-        name,
-        isCommonFile(name) || isOfAWriter(name),
-        contents != null
-            ? contents
-            : new RecordFile.Contents(List.of(), RecordFile.Ending.DAMAGED));
+    throw new NoSuchFileException(disk + "/" + name);
+  }
+
+  private boolean isOfTheseKeys(String name) {
+    return isCommonFile(name) || isOfAWriter(name);
   }
 
   /** A listing, since a network's file system may answer for a single name from its cache. */

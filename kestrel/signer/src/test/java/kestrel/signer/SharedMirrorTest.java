@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +56,31 @@ class SharedMirrorTest {
           .as("frozen after %d steps", steps)
           .isEqualTo(wasFrozen.get() ? List.of(1L, 2L, 3L, 4L) : List.of(1L, 2L, 4L));
     }
+  }
+
+  @Test
+  void aFileThatGoesAndComesBackDuringATakeoverIsOnlyALostRace() throws IOException {
+    Mirror writer = open(disk);
+    Mirror late = open(disk);
+    seal(writer, 1, true);
+    String name = disk.names().getFirst();
+    Disk racing =
+        (Disk)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("rename") && arguments[0].equals(name)) {
+                    seal(late, 2, true);
+                    seal(writer, 3, false);
+                    throw new NoSuchFileException(name);
+                  }
+                  return method.invoke(disk, arguments);
+                });
+
+    seal(open(racing), 4, true);
+
+    assertThat(slotsIn(disk)).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
