@@ -13,11 +13,13 @@ import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.files.DurableFiles;
+import kestrel.files.Existence;
 import kestrel.files.FileDisk;
 import kestrel.node.config.Config;
 import kestrel.node.pool.AcceptedFile;
 import kestrel.node.pool.ExportedNames;
 import kestrel.node.pool.KeeperList;
+import kestrel.node.pool.ListOwner;
 import kestrel.protocol.OperatorError;
 import kestrel.store.GenesisFile;
 import picocli.CommandLine.Command;
@@ -64,8 +66,10 @@ final class AcceptedCommand {
     try (AcceptedFile acceptedFile = acceptedFileOf(config)) {
       AcceptedFile.Contents contents = acceptedFile.read();
       Hash genesis = GenesisFile.header(config.genesis()).hash();
-      if (KeeperList.showsOld(
-          new FileDisk(config.keepersFolder()), genesis, config.data(), contents.stamps())) {
+      boolean hasIdentity = Existence.isThere(config.identityFile());
+      Key identity = hasIdentity ? config.identity().key() : Key.fromBytes(Hash.ZERO.toBytes());
+      ListOwner owner = new ListOwner(genesis, config.data(), identity);
+      if (KeeperList.showsOld(new FileDisk(config.keepersFolder()), owner, contents.stamps())) {
         throw new OperatorError(
             "nothing was written, since "
                 + config.data()
@@ -73,8 +77,8 @@ final class AcceptedCommand {
                 + " Run the node until they have given back what it had accepted.");
       }
       List<Key> keepers = new ArrayList<>(acceptedFile.heirOf());
-      if (Files.exists(config.identityFile())) {
-        keepers.add(config.identity().key());
+      if (hasIdentity) {
+        keepers.add(identity);
       }
       Path names = namesBeside(file);
       boolean isPipe = Files.exists(file) && !Files.isRegularFile(file);
@@ -95,7 +99,7 @@ final class AcceptedCommand {
           "nothing was taken, since another client has run on " + config.data());
     }
     ExportedNames names = ExportedNames.NONE;
-    if (Files.exists(namesBeside(file))) {
+    if (Existence.isThere(namesBeside(file))) {
       try (Stream<String> lines = Files.lines(namesBeside(file))) {
         names =
             ExportedNames.parse(lines.filter(not(String::isBlank)), namesBeside(file).toString());

@@ -1,5 +1,7 @@
 package kestrel.transport;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
@@ -31,7 +33,9 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.files.DamagedFile;
 import kestrel.files.DurableFiles;
+import kestrel.files.Existence;
 import kestrel.protocol.scale.ScaleWriter;
 import org.bouncycastle.asn1.edec.EdECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -72,14 +76,39 @@ public final class Identity {
 
   /** Reads the identity kept in this file, making one if there is none. */
   public static Identity loadOrCreate(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (!Existence.isThere(file)) {
       create(file.toAbsolutePath(), randomSeed());
     }
-    byte[] seed = Files.readAllBytes(file);
+    return of(Files.readAllBytes(file), file);
+  }
+
+  /**
+   * Any 32 bytes are a secret key, so only the public key that is noted beside the file can show
+   * damage (R5.4). It is noted now, if it was not.
+   */
+  public static Identity of(byte[] seed, Path file) throws IOException {
     if (seed.length != SEED_BYTES) {
-      throw new IOException(file + " is not an identity. Delete it, and a new one will be made.");
+      throw new DamagedFile(file + " is not an identity. Delete it, and a new one will be made.");
     }
-    return new Identity(seed);
+    Identity identity = new Identity(seed);
+    String key = identity.key + "\n";
+    Path note = noteOf(file);
+    if (!Existence.isThere(note)) {
+      try {
+        DurableFiles.write(note, key);
+      } catch (IOException _) {
+        // An operator may keep an identity in a place that cannot be written.
+      }
+    } else if (!key.equals(Files.readString(note, ISO_8859_1))) {
+      throw new DamagedFile(
+          "%s does not match %s, so one of them is damaged. If you have replaced the first on purpose, delete the second."
+              .formatted(file, note));
+    }
+    return identity;
+  }
+
+  public static Path noteOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".public");
   }
 
   /** Others pin the key, so it never replaces one, and is durable before anyone is told of it. */
@@ -87,6 +116,7 @@ public final class Identity {
     if (seed.length != SEED_BYTES) {
       throw new IllegalArgumentException("that is no identity");
     }
+    DurableFiles.delete(noteOf(file));
     DurableFiles.createPrivateIfAbsent(file, out -> out.write(seed));
   }
 

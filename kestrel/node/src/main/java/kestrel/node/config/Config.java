@@ -321,8 +321,7 @@ public record Config(
   /** N1. If there is none, it is that of a lost data folder, or else it is made. */
   public Identity identity() throws IOException {
     Files.createDirectories(identityFile().getParent());
-    new IdentityCopy(this).restoreIfLost();
-    return Identity.loadOrCreate(identityFile());
+    return new IdentityCopy(this).load();
   }
 
   public Path chainFolder() {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.files.Disk;
+import kestrel.files.Existence;
 import kestrel.files.RecordFile;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
@@ -65,8 +65,8 @@ public record AcceptedFile(Disk disk) implements AutoCloseable {
   }
 
   /** Whether a node, or an import, has saved anything in this folder. */
-  public static boolean isIn(Path folder) {
-    return BOTH.stream().anyMatch(name -> Files.exists(folder.resolve(name)));
+  public static boolean isIn(Path folder) throws IOException {
+    return Existence.isThere(folder.resolve(FILE)) || Existence.isThere(folder.resolve(COPY));
   }
 
   /** The identities whose copies were imported (R5.2). If that is damaged, peers only wait. */

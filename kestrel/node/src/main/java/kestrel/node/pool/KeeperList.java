@@ -1,10 +1,10 @@
 package kestrel.node.pool;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -15,14 +15,13 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import kestrel.crypto.Hash;
 import kestrel.engine.api.ListedKeeper;
+import kestrel.files.DamagedFile;
 import kestrel.files.Disk;
+import kestrel.files.Existence;
 import kestrel.files.RecordFile;
 import kestrel.node.config.Config;
-import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.CopyName;
 import org.slf4j.Logger;
@@ -45,14 +44,11 @@ public final class KeeperList {
 
   private static final Logger log = LoggerFactory.getLogger(KeeperList.class);
 
-  /** Every file in the folder that is named so is a list. */
-  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}");
-
+  private static final String DAMAGED = ".damaged";
   private static final int PAST_KEEPERS = 4;
 
   private final Disk outside;
-  private final Hash genesis;
-  private final Path data;
+  private final ListOwner owner;
   private final RandomGenerator random = new SecureRandom();
   private final RecordFile list;
   private final CopyName name;
@@ -73,47 +69,62 @@ public final class KeeperList {
   /** Nothing may be appended after a torn record. */
   private boolean isFileWhole;
 
+  private boolean isFileDamaged;
   private boolean hasFailed;
 
-  /** Decides whom the node must ask at this start (R5.5). It changes no list. */
+  /**
+   * Decides whom the node must ask at this start (R5.5). It changes no list.
+   *
+   * @throws IOException if a list that may be the node's cannot be read, and so must not be
+   *     replaced
+   */
   public KeeperList(
-      Disk outside,
-      Hash genesis,
-      Path data,
-      CopyName name,
-      List<Address> named,
-      List<Long> stampsInData) {
+      Disk outside, ListOwner owner, CopyName name, List<Address> named, List<Long> stampsInData)
+      throws IOException {
     this.outside = outside;
-    this.genesis = genesis;
-    this.data = data;
+    this.owner = owner;
     this.name = name;
     this.named = named;
-    this.list = new RecordFile(outside, fileName(genesis, data));
+    this.list = new RecordFile(outside, owner.fileName());
     named.forEach(each -> awaited.add(new ListedKeeper(null, each, true, name)));
-    List<String> files = listsInFolder();
-    if (files.remove(fileName(genesis, data))) {
-      readOwn(stampsInData);
-    }
-    if (!isUpToDate) {
-      files.forEach(each -> readIfFormer(each, stampsInData));
+    try {
+      List<String> files = new ArrayList<>(listsIn(outside));
+      boolean hasOwn = files.remove(owner.fileName());
+      if (hasOwn) {
+        readOwn(stampsInData);
+      }
+      if (!isUpToDate) {
+        boolean isOnlyRenamed = readFormer(files, true, stampsInData) && !hasOwn;
+        if (!isOnlyRenamed) {
+          readFormer(files, false, stampsInData);
+        }
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot read the lists of keepers in %s, so the node cannot tell whether its data is old. Start it again once they can be read, or set validator.mirror: %s"
+              .formatted(outside, e),
+          e);
     }
     listed.addAll(awaited);
   }
 
   /** Whether the node's own list shows that its keepers may have what its data lacks. */
-  public static boolean showsOld(Disk outside, Hash genesis, Path data, List<Long> stampsInData) {
-    try {
-      ListVersion own = ListVersion.lastIn(new RecordFile(outside, fileName(genesis, data)));
-      return !own.listed().isEmpty() && !stampsInData.contains(own.stamp());
-    } catch (IOException _) {
+  public static boolean showsOld(Disk outside, ListOwner owner, List<Long> stampsInData)
+      throws IOException {
+    List<String> files = listsIn(outside);
+    String name =
+        files.contains(owner.fileName())
+            ? owner.fileName()
+            : ListOwner.placeOf(owner.genesis(), owner.data());
+    if (!files.contains(name)) {
       return false;
     }
-  }
-
-  /** Nodes may share the folder, and only its path tells a lost data folder from another's. */
-  static String fileName(Hash genesis, Path data) {
-    byte[] both = new ScaleWriter().hash(genesis).raw(data.toString().getBytes(UTF_8)).toBytes();
-    return Hash.of(both).toString().substring(2, 34);
+    try {
+      ListVersion own = ListVersion.lastIn(new RecordFile(outside, name));
+      return !own.listed().isEmpty() && !stampsInData.contains(own.stamp());
+    } catch (DamagedFile _) {
+      return stampsInData.isEmpty();
+    }
   }
 
   CopyName name() {
@@ -155,7 +166,8 @@ public final class KeeperList {
         known.stream().filter(each -> !keepers.contains(each)).limit(PAST_KEEPERS).toList();
     known = identified(keepers, past);
     ListVersion next =
-        new ListVersion(name, random.nextLong(), keepers, past, genesis, data.toString());
+        new ListVersion(
+            name, random.nextLong(), keepers, past, owner.genesis(), owner.data().toString());
     return new Draft(List.of(stamp, next.stamp()), () -> write(next));
   }
 
@@ -166,6 +178,7 @@ public final class KeeperList {
       if (mayAppend) {
         list.append(next.encode(), next::encode);
       } else {
+        setAsideIfDamaged();
         list.rewrite(next.encode());
       }
       stamp = next.stamp();
@@ -186,54 +199,104 @@ public final class KeeperList {
     return !hasFailed;
   }
 
-  private List<String> listsInFolder() {
-    try {
-      return new ArrayList<>(
-          outside.names().stream().filter(FILE_NAME.asMatchPredicate()).toList());
-    } catch (IOException e) {
-      log.debug("Cannot look into {}, as the first note will report", outside, e);
-      return new ArrayList<>();
+  private void setAsideIfDamaged() throws IOException {
+    if (isFileDamaged && outside.read(owner.fileName()) instanceof byte[] bytes) {
+      // A copy, since a crash must not leave the node with no list at all.
+      outside.write(owner.fileName() + DAMAGED, bytes);
+      outside.sync(owner.fileName() + DAMAGED);
     }
+    isFileDamaged = false;
   }
 
-  private void readOwn(List<Long> stampsInData) {
+  private static List<String> listsIn(Disk outside) throws IOException {
+    return outside.names().stream().filter(ListOwner::isList).toList();
+  }
+
+  private void readOwn(List<Long> stampsInData) throws IOException {
     try {
       ListVersion own = ListVersion.lastIn(list);
       stamp = own.stamp();
       isUpToDate = stampsInData.contains(stamp);
       take(list, own, stampsInData);
-    } catch (IOException e) {
-      log.error(
-          "Cannot read {}, so this node cannot tell whether its data is old: {}",
-          list,
-          e.toString());
-      if (stampsInData.isEmpty()) {
-        awaited.add(ListedKeeper.UNKNOWN);
-        awaitedBy.add(list);
-      }
+    } catch (DamagedFile e) {
+      isFileDamaged = true;
+      takeDamaged(list, e, stampsInData);
     }
   }
 
-  /** Takes in a list that this node may have had under another path. */
-  private void readIfFormer(String fileName, List<Long> stampsInData) {
+  private void takeDamaged(RecordFile file, DamagedFile damage, List<Long> stampsInData) {
+    log.error("This node cannot tell whether its data is old, since {}", damage.getMessage());
+    if (stampsInData.isEmpty()) {
+      awaited.add(ListedKeeper.UNKNOWN);
+      awaitedBy.add(file);
+    }
+  }
+
+  /** Reads the lists of this place, or the others. Says whether the data has the stamp of one. */
+  private boolean readFormer(List<String> files, boolean isHere, List<Long> stampsInData)
+      throws IOException {
+    boolean hasAStamp = false;
+    for (String file : files) {
+      if (owner.hasPlaceOf(file) == isHere) {
+        hasAStamp |= readIfFormer(file, stampsInData);
+      }
+    }
+    return hasAStamp;
+  }
+
+  /** Takes in a list that this node may have had under another path or identity. */
+  private boolean readIfFormer(String fileName, List<Long> stampsInData) throws IOException {
     RecordFile file = new RecordFile(outside, fileName);
     try {
       ListVersion other = ListVersion.lastIn(file);
-      if (!other.genesis().equals(genesis)) {
-        return;
+      takeIfFormer(fileName, other, stampsInData);
+      return stampsInData.contains(other.stamp());
+    } catch (DamagedFile e) {
+      if (owner.hasPlaceOf(fileName)) {
+        takeDamaged(file, e, stampsInData);
       }
-      Path folder = Path.of(other.data());
-      boolean isGone = !AcceptedFile.isIn(Config.transactionsFolderIn(folder));
-      boolean isHere = !isGone && Files.exists(data) && Files.isSameFile(folder, data);
-      boolean hasName = other.name().equals(name);
-      if (isGone || isHere || hasName) {
-        take(file, other, stampsInData);
+    } catch (AccessDeniedException e) {
+      if (owner.hasPlaceOf(fileName)) {
+        throw e;
       }
-      if (isHere || (isGone && hasName)) {
-        superseded.add(fileName);
-      }
-    } catch (IOException | InvalidPathException e) {
-      log.debug("Cannot read {}, which may be another client's", file, e);
+    } catch (NoSuchFileException | InvalidPathException e) {
+      log.debug("{} has just been replaced, or is another client's", file, e);
+    }
+    return false;
+  }
+
+  private void takeIfFormer(String fileName, ListVersion other, List<Long> stampsInData)
+      throws IOException {
+    // Format 3 names neither a genesis nor a folder, but its place stands for both.
+    boolean isHere = owner.hasPlaceOf(fileName);
+    if (!isHere && !other.genesis().equals(owner.genesis())) {
+      return;
+    }
+    Path folder = Path.of(other.data());
+    boolean isGone = !isHere && isGone(folder);
+    isHere =
+        isHere
+            || (!isGone
+                && Existence.isThere(owner.data())
+                && Files.isSameFile(folder, owner.data()));
+    boolean hasName = other.name().equals(name);
+    if (isGone || isHere || hasName) {
+      take(new RecordFile(outside, fileName), other, stampsInData);
+    }
+    boolean isOfThisNode =
+        ListOwner.hasNoIdentity(fileName)
+            ? hasName || stampsInData.contains(other.stamp())
+            : owner.hasIdentityOf(fileName);
+    if (isOfThisNode && (isHere || isGone)) {
+      superseded.add(fileName);
+    }
+  }
+
+  private static boolean isGone(Path data) throws IOException {
+    try {
+      return !AcceptedFile.isIn(Config.transactionsFolderIn(data));
+    } catch (AccessDeniedException _) {
+      return true;
     }
   }
 

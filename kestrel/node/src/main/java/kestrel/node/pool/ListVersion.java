@@ -3,10 +3,12 @@ package kestrel.node.pool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.ListedKeeper;
+import kestrel.files.DamagedFile;
 import kestrel.files.RecordFile;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
@@ -30,13 +32,16 @@ record ListVersion(
   /** A torn last version was never noted, so the one before it stands. */
   static ListVersion lastIn(RecordFile file) throws IOException {
     RecordFile.Contents contents = file.read();
-    if (contents == null || contents.ending() == RecordFile.Ending.DAMAGED) {
-      throw new IOException("it is damaged");
+    if (contents == null) {
+      throw new NoSuchFileException(file.toString());
+    }
+    if (contents.ending() == RecordFile.Ending.DAMAGED) {
+      throw new DamagedFile(file + " is damaged");
     }
     try {
       return ScaleReader.decode(contents.records().getLast(), ListVersion::read);
-    } catch (DecodeException e) {
-      throw new IOException("it has another format", e);
+    } catch (DecodeException _) {
+      throw new DamagedFile(file + " has another format");
     }
   }
 

@@ -1,6 +1,7 @@
 package kestrel.node.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,8 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.crypto.KnownBug;
 import kestrel.engine.api.ListedKeeper;
+import kestrel.files.Disk;
+import kestrel.files.FaultyReads;
 import kestrel.files.MemoryDisk;
 import kestrel.files.RecordFile;
 import kestrel.node.config.Config;
@@ -19,6 +22,9 @@ import kestrel.protocol.wire.CopyName;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R5.5: whom a node awaits, by the lists that it finds. */
 class KeeperListTest {
@@ -35,7 +41,7 @@ class KeeperListTest {
   private List<Long> stamps;
 
   @BeforeEach
-  void note(@TempDir Path folder) {
+  void note(@TempDir Path folder) throws IOException {
     first = folder.resolve("first");
     second = folder.resolve("second");
     KeeperList.Draft draft = open(first, NAME, List.of()).draft(List.of(KEEPER));
@@ -44,13 +50,16 @@ class KeeperListTest {
   }
 
   @Test
-  void aNewFolderTakesOverTheListOfOneThatIsGone() {
+  void aNewFolderTakesOverTheListOfOneThatIsGone() throws IOException {
     assertThat(open(second, OTHER_NAME, List.of()).toAwait()).containsExactly(KEEPER);
   }
 
   @Test
   void butNotThatOfANeighbourOrOfAnotherChain() throws IOException {
-    assertThat(new KeeperList(mirror, Hash.ZERO, second, NAME, List.of(), List.of()).toAwait())
+    assertThat(
+            new KeeperList(
+                    mirror, new ListOwner(Hash.ZERO, second, IDENTITY), NAME, List.of(), List.of())
+                .toAwait())
         .isEmpty();
     makeAcceptedFile(first);
     Files.createDirectory(second);
@@ -67,7 +76,7 @@ class KeeperListTest {
   }
 
   @Test
-  void aKeeperThatIsStruckIsStillAskedAtTheNextStart() {
+  void aKeeperThatIsStruckIsStillAskedAtTheNextStart() throws IOException {
     KeeperList.Draft draft = open(first, NAME, stamps).draft(List.of());
     assertThat(draft.write().getAsBoolean()).isTrue();
     KeeperList next = open(first, NAME, List.of());
@@ -76,13 +85,13 @@ class KeeperListTest {
   }
 
   @Test
-  void anExportCanTellThatItsFolderIsOld() {
-    assertThat(KeeperList.showsOld(mirror, GENESIS, first, List.of(7L))).isTrue();
-    assertThat(KeeperList.showsOld(mirror, GENESIS, first, stamps)).isFalse();
+  void anExportCanTellThatItsFolderIsOld() throws IOException {
+    assertThat(KeeperList.showsOld(mirror, owner(first, NAME), List.of(7L))).isTrue();
+    assertThat(KeeperList.showsOld(mirror, owner(first, NAME), stamps)).isFalse();
   }
 
   @Test
-  void aMovedFolderLeavesNoListBehindButAStrangerDeletesNone() {
+  void aMovedFolderLeavesNoListBehindButAStrangerDeletesNone() throws IOException {
     assertThat(open(second, OTHER_NAME, List.of()).draft(List.of()).write().getAsBoolean())
         .isTrue();
     assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(KEEPER);
@@ -104,7 +113,8 @@ class KeeperListTest {
 
   @Test
   void anEmptyFolderDoesNotTakeADamagedListForNone() throws IOException {
-    mirror.write(KeeperList.fileName(GENESIS, first), new byte[100]);
+    mirror.write(owner(first, NAME).fileName(), new byte[100]);
+    assertThat(open(first, OTHER_NAME, List.of()).toAwait()).containsExactly(ListedKeeper.UNKNOWN);
     assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(ListedKeeper.UNKNOWN);
     assertThat(open(first, NAME, stamps).toAwait()).isEmpty();
   }
@@ -112,10 +122,69 @@ class KeeperListTest {
   @Test
   void aListOfFormat3IsReadWithTheNameThatItGave() throws IOException {
     ScaleWriter old = new ScaleWriter().put(NAME).u64(7).compact(1).u8(1).key(IDENTITY);
-    new RecordFile(mirror, KeeperList.fileName(GENESIS, first))
+    mirror.delete(owner(first, NAME).fileName());
+    new RecordFile(mirror, ListOwner.placeOf(GENESIS, first))
         .rewrite(old.compact(6).ascii("peer:1").bool(true).put(NAME).toBytes());
     assertThat(open(first, OTHER_NAME, List.of()).toAwait()).containsExactly(KEEPER);
     assertThat(open(first, OTHER_NAME, List.of(7L)).toInquireOf()).containsExactly(KEEPER);
+  }
+
+  @Test
+  void aListOfFormat7GivesWayToOneThatIsNamedByItsIdentity() throws IOException {
+    String own = owner(first, NAME).fileName();
+    String earlier = ListOwner.placeOf(GENESIS, first);
+    mirror.rename(own, earlier);
+    assertThat(KeeperList.showsOld(mirror, owner(first, NAME), List.of())).isTrue();
+    assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(KEEPER);
+    assertThat(open(first, OTHER_NAME, List.of()).draft(List.of()).write().getAsBoolean()).isTrue();
+
+    ListedKeeper dead = new ListedKeeper(IDENTITY, new Address("gone", 1), true, OTHER_NAME);
+    assertThat(open(second, OTHER_NAME, List.of()).draft(List.of(dead)).write().getAsBoolean())
+        .isTrue();
+
+    KeeperList upgraded = open(first, NAME, stamps);
+    assertThat(upgraded.toAwait()).isEmpty();
+    assertThat(upgraded.listed()).containsExactly(KEEPER);
+    assertThat(mirror.names()).contains(earlier);
+    assertThat(upgraded.draft(upgraded.listed()).write().getAsBoolean()).isTrue();
+    assertThat(mirror.names()).contains(own).doesNotContain(earlier);
+  }
+
+  @Test
+  void anotherMachineWithItsDataAtTheSamePathLeavesTheListAlone() throws IOException {
+    assertThat(open(first, OTHER_NAME, List.of()).draft(List.of()).write().getAsBoolean()).isTrue();
+
+    assertThat(open(first, NAME, List.of()).toAwait()).containsExactly(KEEPER);
+    assertThat(open(first, CopyName.of("new"), List.of()).toAwait()).containsExactly(KEEPER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, 0", "first, 1", "second, 0", "second, 1"})
+  void aListingOrAReadThatFailsStopsTheStart(String folder, int soundReads) {
+    ListOwner owner = owner(first.resolveSibling(folder), NAME);
+    Disk faulty = new FaultyReads(mirror, soundReads);
+
+    assertThatIOException()
+        .isThrownBy(() -> new KeeperList(faulty, owner, NAME, List.of(), List.of()))
+        .withMessageContaining("Input/output error");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesAnExportPassForThat(int soundReads) {
+    Disk faulty = new FaultyReads(mirror, soundReads);
+
+    assertThatIOException()
+        .isThrownBy(() -> KeeperList.showsOld(faulty, owner(first, NAME), List.of()));
+  }
+
+  @Test
+  void aDamagedListIsSetAside() throws IOException {
+    String own = owner(first, NAME).fileName();
+    mirror.write(own, new byte[100]);
+
+    assertThat(open(first, NAME, stamps).draft(List.of()).write().getAsBoolean()).isTrue();
+    assertThat(mirror.read(own + ".damaged")).isEqualTo(new byte[100]);
   }
 
   private List<ListedKeeper> awaitedAfterANeighboursRecall() throws IOException {
@@ -125,8 +194,13 @@ class KeeperListTest {
     return open(second.resolveSibling("third"), CopyName.of("third"), List.of()).toAwait();
   }
 
-  private KeeperList open(Path data, CopyName name, List<Long> stampsInData) {
-    return new KeeperList(mirror, GENESIS, data, name, List.of(), stampsInData);
+  private KeeperList open(Path data, CopyName name, List<Long> stampsInData) throws IOException {
+    return new KeeperList(mirror, owner(data, name), name, List.of(), stampsInData);
+  }
+
+  /** Each name belongs to an identity of its own. */
+  private static ListOwner owner(Path data, CopyName name) {
+    return new ListOwner(GENESIS, data, Key.fromBytes(Hash.of(name.encode()).toBytes()));
   }
 
   private static void makeAcceptedFile(Path data) throws IOException {
