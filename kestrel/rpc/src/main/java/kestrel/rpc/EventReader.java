@@ -1,6 +1,7 @@
 package kestrel.rpc;
 
-import java.util.Collections;
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -19,8 +20,7 @@ import kestrel.rpc.json.Encoded;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.WasmModule;
 import kestrel.store.Store;
-import kestrel.store.api.EventsUnreadable;
-import kestrel.store.api.StateGone;
+import kestrel.store.api.FailedRead;
 import kestrel.store.api.StoredEvents;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,8 +43,7 @@ final class EventReader {
   private final Store store;
   private final RecentBlockCache blocks;
   private final Substitutes substitutes;
-  private final Map<Hash, Optional<Metadata>> programs =
-      Collections.synchronizedMap(new BoundedMap<>(HELD_PROGRAMS));
+  private final Map<Hash, Optional<Metadata>> programs = new BoundedMap<>(HELD_PROGRAMS);
   private final LinkedHashMap<Hash, Entry> held = new LinkedHashMap<>(64, 0.75f, true);
 
   /** The last few finalized blocks, by number. No reader of history pushes these out. */
@@ -141,20 +140,30 @@ final class EventReader {
   }
 
   private @Nullable BlockEvents read(Header block) {
-    while (true) {
-      try {
-        return store.events(block) instanceof StoredEvents stored
-            ? new BlockEvents(block, recordsOf(block, stored), () -> bodyOf(block))
-            : null;
-      } catch (StateGone _) {
-        // The program was to come from a state that has just gone. The store will look elsewhere.
-      } catch (EventsUnreadable e) {
-        if (!lastDamage.equals(e.toString())) {
-          lastDamage = e.toString();
-          log.warn("Cannot read the events of {}: {}", block, e.getMessage());
+    try {
+      while (true) {
+        StoredEvents stored = store.events(block);
+        try {
+          return new BlockEvents(block, recordsOf(block, stored), () -> bodyOf(block));
+        } catch (FailedRead.Gone _) {
+          // The program was to come from a state that has just gone. The store will look elsewhere.
         }
-        return null;
       }
+    } catch (FailedRead failed) {
+      switch (failed) {
+        case FailedRead.Gone _ -> {}
+        case FailedRead.TryAgain _ -> throw failed.asFault();
+        case FailedRead.Damaged _ -> report(block, failed);
+      }
+      return null;
+    }
+  }
+
+  private void report(Header block, FailedRead damage) {
+    store.report(damage);
+    if (!lastDamage.equals(damage.toString())) {
+      lastDamage = damage.toString();
+      log.warn("Cannot read the events of {}: {}", block, damage.getMessage());
     }
   }
 
@@ -165,16 +174,23 @@ final class EventReader {
     throw Errors.noEvents(header.number());
   }
 
-  private @Nullable EventRecords recordsOf(Header block, StoredEvents stored) {
-    Substitute other = substitutes.at(block.number() - 1, stored.programHash());
-    Optional<Metadata> metadata =
-        programs.computeIfAbsent(
-            other == null ? stored.programHash() : other.hash(),
-            _ -> metadataIn(other == null ? stored.program().get() : other.code()));
+  private @Nullable EventRecords recordsOf(Header block, StoredEvents stored) throws FailedRead {
+    Optional<Metadata> metadata = metadataOf(block, stored);
     try {
       return metadata.map(each -> new EventRecords(each, stored.pages())).orElse(null);
     } catch (DecodeException _) {
       return null;
+    }
+  }
+
+  private Optional<Metadata> metadataOf(Header block, StoredEvents stored) throws FailedRead {
+    Substitute other = substitutes.at(block.number() - 1, stored.programHash());
+    Hash program = other == null ? stored.programHash() : other.hash();
+    synchronized (programs) {
+      if (!programs.containsKey(program)) {
+        programs.put(program, metadataIn(other == null ? stored.program().get() : other.code()));
+      }
+      return requireNonNull(programs.get(program));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import kestrel.accepted.TransactionStatus;
 import kestrel.chain.NonceIndex;
 import kestrel.crypto.Hash;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Transaction;
 import kestrel.rpc.json.Arguments;
 import kestrel.rpc.json.Encoded;
@@ -202,8 +203,8 @@ final class ReceiptWaits {
     private void prepareEarly(Hash block) {
       try {
         prepare(block);
-      } catch (RpcError _) {
-        // The block has lost.
+      } catch (RpcError | LocalFault _) {
+        // The block has lost, or cannot be read now. If it is finalized, it is read again.
       }
     }
 

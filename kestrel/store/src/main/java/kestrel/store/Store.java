@@ -13,12 +13,15 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
+import kestrel.files.FreeSpace;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.protocol.vote.Justification;
 import kestrel.protocol.vote.Position;
+import kestrel.store.api.FailedRead;
 import kestrel.store.api.FinalHeader;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.api.StoreOptions.Purpose;
@@ -30,6 +33,7 @@ import kestrel.store.api.TransactionSearch;
 import kestrel.store.api.UnknownState;
 import kestrel.store.blocks.BlockStore;
 import kestrel.store.blocks.BlockUpkeep;
+import kestrel.store.blocks.FreeBytes;
 import kestrel.store.blocks.Retention;
 import kestrel.store.disk.DivergenceFile;
 import kestrel.store.disk.RocksDatabase;
@@ -43,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One chain's blocks and states, in a folder of their own. Any thread may call any method. Opening
  * throws {@link StoreRefused} for a folder or file that will not do; a failing or corrupt disk is a
- * {@link kestrel.protocol.LocalFault} anywhere.
+ * {@link LocalFault} anywhere.
  */
 public final class Store implements AutoCloseable {
   private static final int REMEMBERED_AUTHOR_SETS = 4096;
@@ -73,14 +77,11 @@ public final class Store implements AutoCloseable {
   private final List<Runnable> closers = new ArrayList<>();
 
   private Store(StoreFolder folder, StoreOptions options, Consumer<Store> ifStateless) {
-    this(folder, options, folder.chain().toFile()::getUsableSpace, ifStateless);
+    this(folder, options, new FreeSpace(folder.chain())::bytes, ifStateless);
   }
 
   private Store(
-      StoreFolder folder,
-      StoreOptions options,
-      LongSupplier freeBytes,
-      Consumer<Store> ifStateless) {
+      StoreFolder folder, StoreOptions options, FreeBytes freeBytes, Consumer<Store> ifStateless) {
     folder.markAsStore();
     try {
       chain = new RocksDatabase(folder.chain(), options.withDirectReads(false));
@@ -126,6 +127,7 @@ public final class Store implements AutoCloseable {
       asked.refuseIfLessThanIn(chain, folder.path());
     }
     if (options.purpose() != Purpose.LOOK) {
+      folder.raiseFormat();
       asked.noteIn(chain);
     }
   }
@@ -196,7 +198,7 @@ public final class Store implements AutoCloseable {
   }
 
   /** Opens a folder that holds a chain, as if its disk had so much left. */
-  static Store reopen(Path folder, StoreOptions options, LongSupplier freeBytes) {
+  static Store reopen(Path folder, StoreOptions options, FreeBytes freeBytes) {
     return new Store(new StoreFolder(folder), options, freeBytes, _ -> {});
   }
 
@@ -322,12 +324,20 @@ public final class Store implements AutoCloseable {
 
   /**
    * R6.1: those of a valid block above F, or of a finalized one that this node has executed, for as
-   * long as it keeps the body. Otherwise null.
-   *
-   * @throws kestrel.store.api.EventsUnreadable if their file is damaged
+   * long as it keeps the body. Any others are {@link FailedRead.Gone}.
    */
-  public @Nullable StoredEvents events(Header block) {
+  public StoredEvents events(Header block) throws FailedRead {
     return states.events().read(block);
+  }
+
+  /** The listener hears of each failed read after which the store, or its reader, carries on. */
+  public void tellFaultsTo(Consumer<LocalFault> listener) {
+    states.events().tellFaultsTo(listener);
+  }
+
+  /** For a reader that carries on without what it could not read. */
+  public void report(FailedRead failed) {
+    states.events().report(failed);
   }
 
   /** The number of the oldest finalized block that has state. */

@@ -1,5 +1,6 @@
 package kestrel.store;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import kestrel.crypto.Hash;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.stake.StakeRules;
 import kestrel.protocol.vote.Position;
 import kestrel.store.api.StoreOptions;
@@ -19,6 +21,7 @@ import kestrel.store.blocks.BlockStore;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.trie.Changes;
+import kestrel.trie.KeyValue;
 import kestrel.trie.State;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,7 +170,7 @@ class OldBlocksTest {
     chain.close();
     try (RocksDatabase database = new RocksDatabase(chain.folder.resolve("chain"), OPTIONS)) {
       database.writeDurably(
-          batch -> batch.deleteRange(RECORDS, DatabaseKeys.of('S'), DatabaseKeys.after('S')));
+          batch -> batch.deleteRange(RECORDS, DatabaseKeys.of('T'), DatabaseKeys.after('T')));
     }
 
     chain = new TestChain(temp, 1, OPTIONS.withKeptBodies(2200).withHistoryBytes(1L << 40));
@@ -177,6 +180,59 @@ class OldBlocksTest {
     for (int number = 1280; number <= 4200; number++) {
       assertThat(find(number)).isEqualTo(new TransactionSearch(1280, 4200, new Place(number, 0)));
     }
+  }
+
+  /** Release 0.2.0 filed each block under its own step, and deleted the steps below its first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anIndexThatRelease020HasWrittenToIsMadeAgain(boolean hasDeleted) {
+    chain.close();
+    chain = new TestChain(temp, 1, OPTIONS.withHistoryBytes(1L << 40));
+    growTo(1500, Changes.builder().build());
+    chain.close();
+    try (RocksDatabase database = new RocksDatabase(chain.folder.resolve("chain"), OPTIONS)) {
+      database.writeDurably(batch -> {
+        batch.delete(RECORDS, DatabaseKeys.of('T', 't'));
+        batch.put(RECORDS, DatabaseKeys.of('S', 't'), DatabaseKeys.pack(new long[] {0}));
+        for (KeyValue entry : database.scan(DatabaseKeys.of('t'), DatabaseKeys.after('t'))) {
+          if (hasDeleted || new ScaleReader(entry.value()).u32() > 1400) {
+            batch.delete(RECORDS, entry.key());
+            if (!hasDeleted) {
+              entry.key()[Long.BYTES] = 1;
+              batch.put(RECORDS, entry.key(), entry.value());
+            }
+          }
+        }
+        batch.putNumber('I', hasDeleted ? 1200 : 1);
+      });
+    }
+
+    chain = new TestChain(temp, 1, OPTIONS.withHistoryBytes(1L << 40));
+    chain.store.awaitIdle();
+    chain.reopen();
+
+    for (int number = 1; number <= 1500; number++) {
+      assertThat(find(number)).isEqualTo(new TransactionSearch(1, 1500, new Place(number, 0)));
+    }
+  }
+
+  @Test
+  void aSoundIndexOfFormat7AnswersAtOnce() {
+    chain.close();
+    chain = new TestChain(temp, 1, OPTIONS.withKeptBodies(2200));
+    growTo(3500, Changes.builder().build());
+    chain.close();
+    try (RocksDatabase database = new RocksDatabase(chain.folder.resolve("chain"), OPTIONS)) {
+      database.writeDurably(batch -> {
+        byte[] spans = requireNonNull(database.get(RECORDS, DatabaseKeys.of('T', 't')));
+        batch.delete(RECORDS, DatabaseKeys.of('T', 't'));
+        batch.put(RECORDS, DatabaseKeys.of('S', 't'), spans);
+      });
+    }
+
+    chain = new TestChain(temp, 1, OPTIONS.withKeptBodies(2200));
+
+    assertThat(find(1300)).isEqualTo(new TransactionSearch(1280, 3500, new Place(1300, 0)));
   }
 
   @Test

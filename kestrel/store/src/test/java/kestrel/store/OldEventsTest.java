@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
@@ -18,7 +21,8 @@ import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.store.api.EventsUnreadable;
+import kestrel.store.api.Damage;
+import kestrel.store.api.FailedRead;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.api.StoredEvents;
 import kestrel.store.disk.StoreFolder;
@@ -38,6 +42,7 @@ class OldEventsTest {
 
   @TempDir Path temp;
   private final List<Header> made = new ArrayList<>();
+  private final List<LocalFault> faults = new ArrayList<>();
   private TestChain chain;
 
   @BeforeEach
@@ -60,7 +65,7 @@ class OldEventsTest {
     assertThat(chain.store.oldestStateNumber()).isEqualTo(644);
     assertThat(chain.store.blocks().oldest()).isEqualTo(384);
     IntStream.rangeClosed(384, 900).forEach(this::assertEvents);
-    assertThat(chain.store.events(made.get(300))).isNull();
+    assertThatThrownBy(() -> chain.store.events(made.get(300))).isInstanceOf(FailedRead.Gone.class);
     assertThat(chain.folder.resolve("events/2-90")).doesNotExist();
   }
 
@@ -79,7 +84,7 @@ class OldEventsTest {
     chain.store = Store.open(chain.folder, chain.genesisFile, OPTIONS);
     growTo(500, 1);
 
-    assertThat(chain.store.events(made.get(44))).isNull();
+    assertThatThrownBy(() -> chain.store.events(made.get(44))).isInstanceOf(FailedRead.Gone.class);
     IntStream.rangeClosed(45, 500).forEach(this::assertEvents);
   }
 
@@ -101,36 +106,96 @@ class OldEventsTest {
     bytes[bytes.length - 1] ^= 1;
     Files.write(file, bytes);
 
-    assertThatThrownBy(() -> chain.store.events(made.get(90))).isInstanceOf(EventsUnreadable.class);
+    assertThatThrownBy(() -> chain.store.events(made.get(90)))
+        .isInstanceOf(FailedRead.Damaged.class);
     assertEvents(89);
     assertThatThrownBy(chain.store::verifyFiles)
-        .isInstanceOf(LocalFault.class)
+        .isInstanceOf(Damage.class)
         .hasMessageContaining("2-90");
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsNotTakenForDamaged() throws IOException {
+    growTo(400, 1);
+    Path file = chain.folder.resolve("events/2-90");
+    Path aside = Files.move(file, temp.resolve("aside"));
+    Files.createSymbolicLink(file, file);
+
+    assertThatThrownBy(() -> chain.store.events(made.get(90)))
+        .isInstanceOf(FailedRead.TryAgain.class);
+    assertThatThrownBy(chain.store::verifyFiles).hasMessageContaining("may be sound");
+    Files.move(aside, file, StandardCopyOption.REPLACE_EXISTING);
+    assertEvents(90);
   }
 
   @Test
   void aDamagedStateCostsOnlyTheEventsThatNeedItAndDoesNotStopThePruner() throws IOException {
     growTo(20, 1);
+    EventStore events = copiesThatFail(10, Integer.MAX_VALUE, new Damage("a row is damaged"));
+
+    assertThat(IntStream.rangeClosed(2, 20).boxed().toList()).allMatch(events::keep);
+    assertThat(copies()).containsExactlyInAnyOrder("2-9", "10-10", "11-11", "12-20");
+    assertThat(faults).hasSize(2).hasOnlyElementsOfType(Damage.class);
+    assertThatThrownBy(events::verify).isInstanceOf(Damage.class).hasMessageContaining("10-10");
+  }
+
+  @Test
+  void aStateThatCannotBeReadMustStayUntilItCan() throws IOException {
+    growTo(20, 1);
+    EventStore events = copiesThatFail(2, 3, new LocalFault("Input/output error"));
+
+    assertThat(IntStream.range(0, 4).mapToObj(_ -> events.keep(2)))
+        .containsExactly(false, false, false, true);
+    assertThat(copies()).containsExactly("2-20");
+    assertThat(faults).hasSize(3);
+  }
+
+  @Test
+  void bytesThatAreWrongOnlyOnceCostNothing() throws IOException {
+    growTo(20, 1);
+
+    assertThat(copiesThatFail(2, 1, new Damage("a bit has flipped")).keep(2)).isTrue();
+    assertThat(copies()).containsExactly("2-20");
+  }
+
+  @Test
+  void aLargeProgramIsNotStoredAgainForEachBlock() throws IOException {
+    byte[] program = new byte[3 << 20];
+    new Random(1).nextBytes(program);
+    growTo(20, 1);
+    Changes large = Changes.setting(List.of(new KeyValue(":code".getBytes(US_ASCII), program)));
     Path folder = Files.createDirectory(temp.resolve("copies"));
+
+    new EventStore(folder, chain.store.blocks(), block -> chain.store.state(block).apply(large))
+        .keep(2);
+
+    assertThat(copies()).containsExactly("2-20");
+  }
+
+  private EventStore copiesThatFail(int number, int times, LocalFault fault) throws IOException {
+    AtomicInteger left = new AtomicInteger(times);
     EventStore events =
         new EventStore(
-            folder,
+            Files.createDirectory(temp.resolve("copies")),
             chain.store.blocks(),
             block -> {
-              if (block.equals(made.get(10).hash())) {
-                throw new LocalFault("a row is damaged");
+              if (block.equals(made.get(number).hash()) && left.getAndDecrement() > 0) {
+                throw fault;
               }
               return chain.store.state(block);
             });
+    events.tellFaultsTo(faults::add);
+    return events;
+  }
 
-    IntStream.rangeClosed(2, 20).forEach(events::keep);
-    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("2-9", "12-20");
+  private String[] copies() {
+    return requireNonNull(temp.resolve("copies").toFile().list());
   }
 
   private void assertEvents(int number) {
-    StoredEvents events = requireNonNull(chain.store.events(made.get(number)), "block " + number);
+    StoredEvents events = assertDoesNotThrow(() -> chain.store.events(made.get(number)));
     assertThat(events.pages()).containsExactlyElementsOf(pagesOf(number));
-    assertThat(events.program().get()).isEqualTo(programAfter(number - 1));
+    assertThat(assertDoesNotThrow(events.program()::get)).isEqualTo(programAfter(number - 1));
     assertThat(events.programHash()).isEqualTo(Hash.of(programAfter(number - 1)));
   }
 

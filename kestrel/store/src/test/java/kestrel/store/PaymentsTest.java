@@ -53,7 +53,7 @@ class PaymentsTest {
       model.assertMatches(chain.store.state(tip.hash()).scanned(), random);
       model.assertMatches(chain.store.state(tip.hash()), random);
       model.assertMatches(chain.store.state(tip.hash()).checked(), random);
-      assertThat(chain.folder.resolve("FORMAT")).hasContent("kestrel store, format 3");
+      assertThat(chain.folder.resolve("FORMAT")).hasContent("kestrel store, format 4");
     }
   }
 

@@ -15,10 +15,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
-import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Position;
+import kestrel.store.api.Damage;
 import kestrel.store.api.StoreRefused;
 import kestrel.store.api.StoredBlock;
 import kestrel.store.api.UnknownState;
@@ -276,8 +276,19 @@ class StoreTest {
     State state = chain.store.state(chain.genesis.hash());
 
     assertThatThrownBy(() -> state.checked().get(new byte[0]))
-        .isExactlyInstanceOf(LocalFault.class)
+        .isInstanceOf(Damage.class)
         .hasMessageContaining("does not match its hashes");
+  }
+
+  @Test
+  void anEarlierReleaseRefusesTheFolderOnceANodeHasOpenedIt() throws IOException {
+    chain.close();
+    Path marker = Files.writeString(chain.folder.resolve("FORMAT"), "kestrel store, format 3\n");
+
+    Store.openToLook(chain.folder, chain.genesisFile).close();
+    assertThat(marker).hasContent("kestrel store, format 3");
+    chain.reopen();
+    assertThat(marker).hasContent("kestrel store, format 4");
   }
 
   @Test

@@ -92,9 +92,15 @@ public final class PoolMaintainer {
     }
   }
 
-  /** For whoever finds that the pool's head has no state, because finality has got ahead of it. */
+  /**
+   * For whoever finds that the pool's head has no state, because finality has got ahead of it, or
+   * its fork has been forgotten (F10).
+   */
   public synchronized void overtakeFinality() {
     reach(chain.store().finalized());
+    while (path.size() > 1 && !chain.store().hasState(pool.head().hash())) {
+      stepBack();
+    }
   }
 
   /** The slow part of following, for a thread of its own. */

@@ -31,6 +31,7 @@ import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.rpc.json.Refusal;
+import kestrel.store.api.Damage;
 import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +73,7 @@ public final class Activity implements Reasons {
   private final Counter voteCauses =
       counter("vote_causes", "Ballots, by the clause that made each due.", "kind", "cause");
   private final Map<Drop, CounterDataPoint> drops = new EnumMap<>(Drop.class);
-  private volatile boolean metLocalFault;
+  private final ReadFaults faults = new ReadFaults();
 
   public Activity() {
     // A series that appears only with its first increase hides that increase from rate().
@@ -181,13 +182,13 @@ public final class Activity implements Reasons {
   public void readFailed(RuntimeException failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof LocalFault) {
-        metLocalFault = true;
+        faults.met(cause instanceof Damage);
       }
     }
   }
 
-  public boolean hasMetLocalFault() {
-    return metLocalFault;
+  public boolean hasLocalFault(long nowMillis) {
+    return faults.holds(nowMillis);
   }
 
   public void executed(boolean valid, @Nullable Long importMillis) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import kestrel.files.DurableFiles;
+import kestrel.files.FreeSpace;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.OperatorError;
 import kestrel.protocol.block.Header;
@@ -92,8 +93,12 @@ public final class SnapshotService implements AutoCloseable {
     if (isClosed) {
       throw new OperatorError("the node is stopping");
     }
-    if (folder.toFile().getUsableSpace() < SPARED_BYTES) {
-      throw new OperatorError("it would leave less than 1 GiB free in " + folder);
+    try {
+      if (new FreeSpace(folder).bytes() < SPARED_BYTES) {
+        throw new OperatorError("it would leave less than 1 GiB free in " + folder);
+      }
+    } catch (IOException e) {
+      throw new OperatorError("cannot tell how much is free in " + folder + ": " + e, e);
     }
   }
 }

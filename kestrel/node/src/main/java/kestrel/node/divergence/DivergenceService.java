@@ -19,6 +19,7 @@ import kestrel.engine.api.Effect;
 import kestrel.engine.api.StoredChain;
 import kestrel.execution.Verdict;
 import kestrel.files.DurableFiles;
+import kestrel.files.Existence;
 import kestrel.node.loop.NodeThread;
 import kestrel.node.loop.Threads;
 import kestrel.protocol.LocalFault;
@@ -59,7 +60,7 @@ public final class DivergenceService {
     this.chain = chain;
     this.evidenceFolder = data.resolve("evidence");
     secondOpinion = new SecondOpinion(chain, evidenceFolder);
-    if (Files.exists(conflictFile())) {
+    if (hasSavedAConflict()) {
       isConflictAtStake = wasSavedAsAtStake();
       reportConflict();
     }
@@ -328,6 +329,14 @@ public final class DivergenceService {
               .isPresent();
     } catch (StateGone finalityHasLeapt) {
       return isAtStake(setId);
+    }
+  }
+
+  private boolean hasSavedAConflict() {
+    try {
+      return Existence.isThere(conflictFile());
+    } catch (IOException e) {
+      throw new LocalFault("cannot look for " + conflictFile() + ": " + e, e);
     }
   }
 

@@ -14,6 +14,7 @@ import kestrel.crypto.Key;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.ShadowVote;
 import kestrel.engine.consensus.Consensus;
+import kestrel.files.Existence;
 import kestrel.files.LosableFiles;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Header;
@@ -42,15 +43,17 @@ public final class ShadowRecord {
   private final Map<String, Long> totals = new TreeMap<>();
 
   public ShadowRecord(
-      List<Key> keys, Path data, Function<Hash, @Nullable Header> headers, Executor writer) {
+      List<Key> keys, Path data, Function<Hash, @Nullable Header> headers, Executor writer)
+      throws IOException {
     this.keys = keys;
     this.headers = headers;
     this.writer = writer;
     this.lines = data.resolve("shadow.jsonl");
     this.totalsFile = data.resolve("shadow-totals.json");
-    if (!keys.isEmpty() && Files.exists(totalsFile)) {
+    if (!keys.isEmpty() && Existence.isThere(totalsFile)) {
       try {
-        JSON.readTree(totalsFile).forEachEntry((name, count) -> totals.put(name, count.asLong()));
+        JSON.readTree(Files.readAllBytes(totalsFile))
+            .forEachEntry((name, count) -> totals.put(name, count.asLong()));
       } catch (JacksonException e) {
         log.warn("{} is unreadable, so the shadow's totals start again", totalsFile);
       }

@@ -1,7 +1,10 @@
 package kestrel.node.monitor;
 
-import java.io.File;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,13 +42,17 @@ public final class DiskRoom {
     this.disks = measure.get();
   }
 
-  /** A full node has no mirror, so that folder may be absent. */
   private static List<Disk> disksOf(List<Path> folders) {
-    return folders.stream()
-        .map(Path::toFile)
-        .filter(File::exists)
-        .map(folder -> new Disk(folder.getUsableSpace(), folder.getTotalSpace()))
-        .toList();
+    List<Disk> disks = new ArrayList<>();
+    for (Path folder : folders) {
+      try {
+        FileStore disk = Files.getFileStore(folder);
+        disks.add(new Disk(disk.getUsableSpace(), disk.getTotalSpace()));
+      } catch (IOException _) {
+        // A full node may have no mirror, and a disk that does not answer is not known to be low.
+      }
+    }
+    return disks;
   }
 
   /** Call on one thread, as often as you like. */

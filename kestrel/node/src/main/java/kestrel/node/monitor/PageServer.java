@@ -117,18 +117,27 @@ public final class PageServer implements AutoCloseable {
       Matcher request = REQUEST.matcher(head);
       if (request.lookingAt()) {
         Matcher host = HOST.matcher(head);
-        Answer answer = pages.answer(host.find() ? host.group(1).strip() : null, request.group(2));
+        Answer answer = answer(host.find() ? host.group(1).strip() : null, request.group(2));
         write(answer, request.group(1).equals("HEAD"), socket.getOutputStream());
       } else {
         write(new Answer(400, "text/plain", new byte[0]), false, socket.getOutputStream());
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
       log.debug("A request for the status page failed", e);
     } finally {
       synchronized (connections) {
         connections.remove(socket);
       }
       threads.release();
+    }
+  }
+
+  private Answer answer(@Nullable String host, String path) {
+    try {
+      return pages.answer(host, path);
+    } catch (IOException | RuntimeException e) {
+      log.warn("Cannot make a status page", e);
+      return new Answer(500, "text/plain", "The node's log says why.\n".getBytes(ISO_8859_1));
     }
   }
 
@@ -167,6 +176,7 @@ public final class PageServer implements AutoCloseable {
       case 200 -> "OK";
       case 403 -> "Forbidden";
       case 404 -> "Not Found";
+      case 500 -> "Internal Server Error";
       case 503 -> "Service Unavailable";
       default -> "Bad Request";
     };

@@ -32,14 +32,13 @@ import kestrel.node.loop.Clock;
 import kestrel.node.loop.EventLoop;
 import kestrel.node.pair.PairReport;
 import kestrel.node.pair.PairService;
-import kestrel.protocol.LocalFault;
 import kestrel.protocol.Version;
 import kestrel.protocol.block.AuthorSchedule;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.ValidatorSet;
 import kestrel.rpc.Copies;
-import kestrel.store.api.StateGone;
+import kestrel.store.api.FailedRead;
 import kestrel.trie.State;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
@@ -241,7 +240,7 @@ public record StatusCollector(
 
   private void noteFaults(ConsensusStatus status, Set<Condition> holding) {
     note(holding, Condition.DIVERGED, status.diverged());
-    note(holding, Condition.LOCAL_FAULT, activity.hasMetLocalFault());
+    note(holding, Condition.LOCAL_FAULT, activity.hasLocalFault(clock.timerMillis()));
     note(holding, Condition.NOT_SIGNING, !status.signing() && !status.diverged());
     note(holding, Condition.NO_SIGNER, hasLostSigner());
     note(
@@ -383,11 +382,10 @@ public record StatusCollector(
   /** Null if the state cannot be read, since the rest of a report is then wanted all the more. */
   private <T> @Nullable T readAt(Header finalized, Function<State, @Nullable T> reader) {
     try {
-      return reader.apply(chain.store().state(finalized.hash()));
-    } catch (StateGone _) {
-      return null;
-    } catch (LocalFault fault) {
-      activity.readFailed(fault);
+      return FailedRead.<@Nullable T>catching(
+          () -> reader.apply(chain.store().state(finalized.hash())));
+    } catch (FailedRead failed) {
+      chain.store().report(failed);
       return null;
     }
   }

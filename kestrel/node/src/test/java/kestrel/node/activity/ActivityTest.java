@@ -18,6 +18,7 @@ import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.Vote;
 import kestrel.protocol.vote.VoteKind;
+import kestrel.store.api.Damage;
 import kestrel.store.api.UnknownState;
 import org.junit.jupiter.api.Test;
 
@@ -25,9 +26,18 @@ class ActivityTest {
   private final Activity activity = new Activity();
 
   @Test
-  void aLocalFaultMetByAReadIsRemembered() {
-    activity.readFailed(new CompletionException(new LocalFault("a row is missing")));
-    assertThat(activity.hasMetLocalFault()).isTrue();
+  void damageThatAReadMetIsRemembered() {
+    activity.readFailed(new CompletionException(new Damage("a row is missing")));
+    assertThat(activity.hasLocalFault(0)).isTrue();
+    assertThat(activity.hasLocalFault(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void aFaultThatHasPassedIsReportedForSomeMinutes() {
+    activity.readFailed(new LocalFault("too many open files"));
+    assertThat(activity.hasLocalFault(0)).isTrue();
+    assertThat(activity.hasLocalFault(ReadFaults.LAPSE_MILLIS - 1)).isTrue();
+    assertThat(activity.hasLocalFault(ReadFaults.LAPSE_MILLIS)).isFalse();
   }
 
   @Test
@@ -56,6 +66,6 @@ class ActivityTest {
   void aStateThatIsMerelyGoneIsNoFault() {
     activity.readFailed(new UnknownState(Hash.ZERO));
     activity.readFailed(new IllegalStateException());
-    assertThat(activity.hasMetLocalFault()).isFalse();
+    assertThat(activity.hasLocalFault(0)).isFalse();
   }
 }

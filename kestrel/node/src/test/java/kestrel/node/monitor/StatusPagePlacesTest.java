@@ -24,8 +24,12 @@ class StatusPagePlacesTest {
     server =
         new PageServer(
             new Address("127.0.0.1", 0),
-            (host, path) ->
-                new PageServer.Answer(200, "text/plain", (host + path).getBytes(US_ASCII)));
+            (host, path) -> {
+              if (path.equals("/broken")) {
+                throw new IllegalStateException("a bug");
+              }
+              return new PageServer.Answer(200, "text/plain", (host + path).getBytes(US_ASCII));
+            });
   }
 
   @AfterEach
@@ -61,6 +65,12 @@ class StatusPagePlacesTest {
   void aHeadRequestGetsNoBodyAndNonsenseGetsAnError() throws IOException {
     assertThat(ask(connect("127.0.0.2"), "HEAD / HTTP/1.0\r\n\r\n")).endsWith("\r\n\r\n");
     assertThat(ask(connect("127.0.0.2"), "hello\r\n\r\n")).startsWith("HTTP/1.1 400 ");
+  }
+
+  @Test
+  void aPageThatCannotBeMadeIsStillAnswered() throws IOException {
+    assertThat(ask(connect("127.0.0.2"), "GET /broken HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 500 ");
   }
 
   /** The connection stays open on this side until the test ends. */

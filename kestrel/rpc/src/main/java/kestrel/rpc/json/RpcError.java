@@ -52,6 +52,14 @@ public final class RpcError extends RuntimeException {
     return new RpcError(-32603, "Internal error", why);
   }
 
+  /** R3: it says nothing of what was asked, and the next try or another node may well answer. */
+  static RpcError localFault() {
+    return new RpcError(
+        4005,
+        "behind; retry the request as if it had timed out",
+        "this node met a fault of its own disk or memory; ask again, or elsewhere");
+  }
+
   public RpcError after(Wait newWait) {
     return new RpcError(code, getMessage(), data, newWait);
   }

@@ -224,7 +224,9 @@ final class Session {
             cause instanceof RuntimeException e
                 ? e
                 : new LocalFault(method + " failed: " + cause, cause));
-    return RpcError.internal(String.valueOf(cause.getMessage()));
+    return cause instanceof LocalFault
+        ? RpcError.localFault()
+        : RpcError.internal(String.valueOf(cause.getMessage()));
   }
 
   private @Nullable Object resultOf(AdmittedCall.Passed call, Exchange exchange) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import kestrel.protocol.LocalFault;
 import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,11 @@ class RefusalsTest {
     Methods methods = new Methods();
     methods.add("public", _ -> "served");
     methods.add("large", _ -> "x".repeat(1_000));
+    methods.add(
+        "unread",
+        _ -> {
+          throw new LocalFault("cannot read /secret/path");
+        });
     methods.add(
         "broken",
         _ -> {
@@ -110,6 +116,12 @@ class RefusalsTest {
     assertThat(post(" ".repeat(501))).startsWith("HTTP/1.1 413");
     assertThat(refusals)
         .containsExactly(Refusal.ANSWER_SIZE, Refusal.BATCH_LENGTH, Refusal.REQUEST_SIZE);
+  }
+
+  @Test
+  void aFailedReadAsksForAnotherTryAndIsReported() throws IOException {
+    assertThat(post(call("unread"))).contains("\"code\":4005").doesNotContain("secret");
+    assertThat(failures).hasOnlyElementsOfType(LocalFault.class).hasSize(1);
   }
 
   @Test

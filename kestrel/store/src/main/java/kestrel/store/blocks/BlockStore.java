@@ -3,6 +3,7 @@ package kestrel.store.blocks;
 import static kestrel.store.disk.RocksDatabase.Table.BULK;
 import static kestrel.store.disk.RocksDatabase.Table.RECORDS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -141,10 +142,18 @@ public final class BlockStore {
 
   /** N11: what a node keeps is counted in U of blocks, so that short slots do not shorten it. */
   public long blocksIn(long units) {
+    return params().slotsIn(Math.min(units, Integer.MAX_VALUE / 2));
+  }
+
+  long blocksAnHour() {
+    return Math.ceilDiv(Duration.ofHours(1).toMillis(), params().slotMillis());
+  }
+
+  private ChainParams params() {
     if (params == null) {
       params = finalizedHeader(0).params();
     }
-    return params.slotsIn(Math.min(units, Integer.MAX_VALUE / 2));
+    return params;
   }
 
   public @Nullable Header header(Hash hash) {

@@ -72,7 +72,7 @@ public final class BlockUpkeep implements AutoCloseable {
       BlockStore blocks,
       States states,
       StoreOptions options,
-      LongSupplier freeBytes) {
+      FreeBytes freeBytes) {
     this.blocks = blocks;
     this.indexing = new IndexedBlocks(database, blocks);
     this.database = database;
@@ -184,9 +184,11 @@ public final class BlockUpkeep implements AutoCloseable {
     // The two indexes are about as large as each other.
     long indexBytes = 2 * index.recent().bytesPerBlock();
     long bytesEach = blocks.bytesPerBlock() + states.eventBytesPerBlock() + indexBytes;
-    long held = blocks.finalized().number() - blocks.oldest();
-    long kept = room.blocks(held, bytesEach, blocks.blocksIn(keptBodies));
-    long wanted = Math.min(blocks.finalized().number() - kept, oldestNeeded.getAsLong());
+    long finalized = blocks.finalized().number();
+    long held = finalized - blocks.oldest();
+    long kept =
+        room.blocks(finalized, blocks.blocksAnHour(), held, bytesEach, blocks.blocksIn(keptBodies));
+    long wanted = Math.min(finalized - kept, oldestNeeded.getAsLong());
     long number = Math.clamp(wanted, 0, oldestState);
     return number - number % JUSTIFIED_SPAN;
   }

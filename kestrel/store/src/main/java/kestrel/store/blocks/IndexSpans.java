@@ -1,6 +1,7 @@
 package kestrel.store.blocks;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import kestrel.store.disk.DatabaseKeys;
@@ -46,6 +47,17 @@ record IndexSpans(List<Long> steps) {
 
   IndexSpans beginningAt(long number) {
     return new IndexSpans(Stream.concat(steps.stream(), Stream.of(number / STEP_BLOCKS)).toList());
+  }
+
+  boolean beganBefore(long number) {
+    return oldest() < number / STEP_BLOCKS;
+  }
+
+  /** These, and each other step up to that block's that passes the test. */
+  IndexSpans withThose(LongPredicate isUsed, long last) {
+    return of(
+        LongStream.rangeClosed(oldest(), Math.max(newest(), last / STEP_BLOCKS))
+            .filter(step -> steps.contains(step) || isUsed.test(step)));
   }
 
   /** Those that may hold this block or a later one. */

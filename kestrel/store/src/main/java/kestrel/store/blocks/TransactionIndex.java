@@ -16,6 +16,8 @@ import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
 import kestrel.trie.KeyValue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Where the transactions of the finalized blocks are, by a hash of each or of its name. A key
@@ -23,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * without its bodies being read. An archive's whole index lets nothing go, and so is one span.
  */
 final class TransactionIndex {
-  private static final char SPANS = 'S';
+  private static final Logger log = LoggerFactory.getLogger(TransactionIndex.class);
+  private static final char SPANS = 'T';
+
+  /** Where format 7 had the list. Release 0.2.0 may have run there since, and knows no list. */
+  private static final char UNCHECKED_SPANS = 'S';
 
   /** A search waits for an index that is no further behind F than this. */
   private static final int MAX_AWAITED_BLOCKS = 16;
@@ -72,6 +78,9 @@ final class TransactionIndex {
   private volatile Range indexed;
   private boolean hasStoredSpans;
 
+  /** Whether every kept block is to be indexed anew, and not only the recent ones. */
+  private boolean isRedone;
+
   TransactionIndex(
       RocksDatabase database,
       BlockStore blocks,
@@ -87,20 +96,53 @@ final class TransactionIndex {
     this.reach = reach;
     long first = database.number(letters.first, 1);
     long last = database.number(letters.last, 0);
-    this.indexed = new Range(first, last, storedSpans(first, last));
-  }
-
-  private IndexSpans storedSpans(long first, long last) {
     if (letters.isWhole) {
-      return IndexSpans.ONE;
+      indexed = new Range(first, last, IndexSpans.ONE);
+    } else if (database.get(RECORDS, spansKey(SPANS)) instanceof byte[] stored) {
+      indexed = new Range(first, last, IndexSpans.decode(stored));
+    } else if (database.get(RECORDS, spansKey(UNCHECKED_SPANS)) instanceof byte[] stored) {
+      indexed = new Range(first, last, IndexSpans.decode(stored));
+      redoIfSpoiled();
+    } else {
+      indexed = new Range(first, last, IndexSpans.ofBlocks(first, last));
     }
-    return database.get(RECORDS, spansKey()) instanceof byte[] stored
-        ? IndexSpans.decode(stored)
-        : IndexSpans.ofBlocks(first, last);
   }
 
-  private byte[] spansKey() {
-    return DatabaseKeys.of(SPANS, letters.place);
+  private byte[] spansKey(char kind) {
+    return DatabaseKeys.of(kind, letters.place);
+  }
+
+  /**
+   * Release 0.2.0 files entries in spans that the list lacks, and deletes spans that hold blocks
+   * which it keeps. The entries that are left are true, and stay.
+   */
+  private void redoIfSpoiled() {
+    IndexSpans found = indexed.spans.withThose(this::hasEntries, indexed.last);
+    if (!found.equals(indexed.spans) || lacksItsOldestEntry()) {
+      log.warn("An earlier release has written to this folder, so its blocks are indexed again");
+      indexed = new Range(1, 0, found);
+      isRedone = true;
+    }
+  }
+
+  private boolean hasEntries(long span) {
+    return database.hasAny(
+        DatabaseKeys.of(letters.place, span), DatabaseKeys.of(letters.place, span + 1));
+  }
+
+  /** Spans are deleted oldest first, so if any entry is missing, that one is. */
+  private boolean lacksItsOldestEntry() {
+    if (!indexed.spans.beganBefore(indexed.first)) {
+      return false;
+    }
+    for (long number = Math.max(indexed.first, blocks.oldest()); number <= indexed.last; number++) {
+      for (Hash key : hashesOf.apply(source.read(number))) {
+        if (key != null) {
+          return search(indexed, key, 0).place() == null;
+        }
+      }
+    }
+    return false;
   }
 
   static boolean exists(RocksDatabase database, Letters letters) {
@@ -128,7 +170,7 @@ final class TransactionIndex {
 
   private boolean advanceOnce() {
     long finalized = blocks.finalized().number();
-    long kept = reach.lastsAsBodies && indexed.last > 0 ? 0 : recentFrom();
+    long kept = reach.lastsAsBodies && (indexed.last > 0 || isRedone) ? 0 : recentFrom();
     long wanted = Math.max(kept, blocks.oldest());
     long number = Math.max(indexed.last + 1, wanted);
     if (number > finalized) {
@@ -203,7 +245,8 @@ final class TransactionIndex {
             DatabaseKeys.of(letters.place, after.spans.oldest()));
       }
       if (!letters.isWhole && !(hasStoredSpans && before.equals(after.spans))) {
-        batch.put(RECORDS, spansKey(), after.spans.encode());
+        batch.put(RECORDS, spansKey(SPANS), after.spans.encode());
+        batch.delete(RECORDS, spansKey(UNCHECKED_SPANS));
       }
       put(batch, rest);
       batch.putNumber(letters.first, after.first);
@@ -239,7 +282,10 @@ final class TransactionIndex {
     for (int i = 0; i < behind && behind <= MAX_AWAITED_BLOCKS; i++) {
       advance();
     }
-    Range range = indexed;
+    return search(indexed, transaction, from);
+  }
+
+  private TransactionSearch search(Range range, Hash transaction, long from) {
     // A block goes before the index hears of it.
     long first = Math.max(Math.max(from, range.first), blocks.oldest());
     for (long span : range.spans.from(first).steps().reversed()) {

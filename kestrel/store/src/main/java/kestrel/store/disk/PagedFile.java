@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import kestrel.files.DamagedFile;
 import kestrel.files.DurableFiles;
 
 /**
@@ -75,7 +75,7 @@ public final class PagedFile implements AutoCloseable {
         FileChannel used = channel;
         try {
           if (used.read(buffer, position + buffer.position()) < 0) {
-            throw new EOFException(path + " ends early");
+            throw new DamagedFile(path + " ends early");
           }
         } catch (ClosedChannelException e) {
           interrupted |= Thread.interrupted();

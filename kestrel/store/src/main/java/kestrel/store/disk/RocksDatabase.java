@@ -12,10 +12,12 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import kestrel.files.Existence;
 import kestrel.files.ProcessLock;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.store.api.Damage;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.api.StoreRefused;
 import kestrel.trie.KeyValue;
@@ -113,7 +115,12 @@ public final class RocksDatabase implements AutoCloseable {
 
   /** Whether one has ever been made in this folder. */
   public static boolean exists(Path path) {
-    return Files.exists(path.resolve("CURRENT")) || Files.exists(path.resolve("IDENTITY"));
+    try {
+      return Existence.isThere(path.resolve("CURRENT"))
+          || Existence.isThere(path.resolve("IDENTITY"));
+    } catch (IOException e) {
+      throw fault(path, e);
+    }
   }
 
   /** Whoever could read the file could hold a lock on it, and keep the node from starting again. */
@@ -197,7 +204,7 @@ public final class RocksDatabase implements AutoCloseable {
       tuning.database.setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency);
       return RocksDB.open(tuning.database, path.toString(), families, tables);
     } catch (RocksDBException e) {
-      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+      if (!isCorruption(e)) {
         throw e;
       }
       loss =
@@ -248,6 +255,19 @@ public final class RocksDatabase implements AutoCloseable {
         records.status();
       }
       return found;
+    });
+  }
+
+  /** Whether {@link #scan} would find any. */
+  public boolean hasAny(byte[] from, byte[] until) {
+    return call(() -> {
+      try (Slice bound = new Slice(until);
+          ReadOptions options = new ReadOptions().setIterateUpperBound(bound);
+          RocksIterator records = rocks.newIterator(handle(Table.RECORDS), options)) {
+        records.seek(from);
+        records.status();
+        return records.isValid();
+      }
     });
   }
 
@@ -372,7 +392,7 @@ public final class RocksDatabase implements AutoCloseable {
   }
 
   public LocalFault corrupt(String what) {
-    return new LocalFault("the database at %s is corrupt: %s".formatted(path, what));
+    return new Damage("the database at %s is corrupt: %s".formatted(path, what));
   }
 
   private ColumnFamilyHandle handle(Table table) {
@@ -401,7 +421,16 @@ public final class RocksDatabase implements AutoCloseable {
   }
 
   private static LocalFault fault(Path path, Exception cause) {
-    return new LocalFault("the database at " + path + " failed: " + cause.getMessage(), cause);
+    String message = "the database at " + path + " failed: " + cause.getMessage();
+    return cause instanceof DecodeException || isCorruption(cause)
+        ? new Damage(message, cause)
+        : new LocalFault(message, cause);
+  }
+
+  private static boolean isCorruption(Exception failure) {
+    return failure instanceof RocksDBException e
+        && e.getStatus() instanceof Status status
+        && status.getCode() == Status.Code.Corruption;
   }
 
   /** Writes that happen together or not at all. */

@@ -9,15 +9,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import kestrel.files.DurableFiles;
+import kestrel.files.Existence;
 import kestrel.protocol.LocalFault;
 import kestrel.store.api.StoreRefused;
 
 /** A store's folder, which a file marks as ours before anything else is put there. */
 public record StoreFolder(Path path) {
-  private static final String FORMAT = "kestrel store, format 2";
+  /**
+   * It stands for the whole data folder. Raise it with each stored format that an earlier release
+   * would misread, or leave half updated.
+   */
+  private static final String FORMAT = "kestrel store, format 4";
 
-  /** All that the other holds, and also patches and merged files of rows. */
-  private static final String FORMAT_WITH_PATCHES = "kestrel store, format 3";
+  /** Releases 0.2.0 and 0.3.0 both wrote the second. */
+  private static final List<String> EARLIER_FORMATS =
+      List.of("kestrel store, format 2", "kestrel store, format 3");
 
   public Path chain() {
     return path.resolve("chain");
@@ -47,7 +53,7 @@ public record StoreFolder(Path path) {
   public void markAsStore() {
     try {
       Files.createDirectories(path);
-      if (Files.exists(marker()) && Files.size(marker()) > 0) {
+      if (Existence.isThere(marker()) && Files.size(marker()) > 0) {
         checkFormat();
         checkParts();
       } else {
@@ -64,13 +70,11 @@ public record StoreFolder(Path path) {
     }
   }
 
-  /**
-   * From now on an earlier version refuses the folder, which it would otherwise take for damaged.
-   */
-  public void allowPatches() {
+  /** From now on an earlier release refuses the folder. Call it before anything new is written. */
+  public void raiseFormat() {
     try {
-      if (!Files.readString(marker()).strip().equals(FORMAT_WITH_PATCHES)) {
-        DurableFiles.write(marker(), FORMAT_WITH_PATCHES + "\n");
+      if (!Files.readString(marker()).strip().equals(FORMAT)) {
+        DurableFiles.write(marker(), FORMAT + "\n");
       }
     } catch (IOException e) {
       throw new LocalFault("cannot write " + marker() + ": " + e, e);
@@ -79,10 +83,10 @@ public record StoreFolder(Path path) {
 
   private void checkFormat() throws IOException {
     String found = Files.readString(marker()).strip();
-    if (!found.equals(FORMAT) && !found.equals(FORMAT_WITH_PATCHES)) {
+    if (!found.equals(FORMAT) && !EARLIER_FORMATS.contains(found)) {
       throw new StoreRefused(
-          "%s holds \"%s\", and this version reads \"%s\". Sync into an empty folder instead."
-              .formatted(path, found, FORMAT_WITH_PATCHES));
+          "%s holds \"%s\", and this version reads \"%s\". Run the release that wrote it, or sync into an empty folder."
+              .formatted(path, found, FORMAT));
     }
   }
 
@@ -115,10 +119,7 @@ public record StoreFolder(Path path) {
   }
 
   public static void deleteTree(Path root) {
-    if (!Files.exists(root)) {
-      return;
-    }
-    try (Stream<Path> walk = Files.walk(root)) {
+    try (Stream<Path> walk = Existence.isThere(root) ? Files.walk(root) : Stream.empty()) {
       List<Path> deepestFirst = walk.sorted(Comparator.reverseOrder()).toList();
       for (Path entry : deepestFirst) {
         Files.delete(entry);

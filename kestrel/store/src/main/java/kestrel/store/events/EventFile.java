@@ -1,18 +1,20 @@
 package kestrel.store.events;
 
-import java.io.DataInputStream;
-import java.io.FileInputStream;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import kestrel.crypto.Hash;
+import kestrel.files.DamagedFile;
 import kestrel.files.DurableFiles;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
-import kestrel.store.api.EventsUnreadable;
+import kestrel.store.api.FailedRead;
 import kestrel.store.api.StoredEvents;
 import net.jpountz.lz4.LZ4CompressorWithLength;
 import net.jpountz.lz4.LZ4DecompressorWithLength;
@@ -38,7 +40,7 @@ record EventFile(Path path, long first, long last, long bytes) {
     private final List<byte[]> parts = new ArrayList<>();
     private long bytes;
 
-    Builder(BlockId block, StoredEvents events) {
+    Builder(BlockId block, StoredEvents events) throws FailedRead {
       first = block.number();
       programHash = events.programHash();
       addPart(events.program().get());
@@ -61,8 +63,9 @@ record EventFile(Path path, long first, long last, long bytes) {
       bytes += ENTRY_BYTES + parts.getLast().length;
     }
 
-    long bytes() {
-      return bytes;
+    /** Without the program, or a large one would leave room for only one block in each file. */
+    long blockBytes() {
+      return bytes - parts.getFirst().length;
     }
 
     EventFile writeIn(Path folder) throws IOException {
@@ -86,8 +89,18 @@ record EventFile(Path path, long first, long last, long bytes) {
     }
   }
 
+  /**
+   * Stands for a block whose events were damaged before they could be saved. It is empty, so
+   * reading and verifying report that like any other damage.
+   */
+  static EventFile lost(Path folder, long number) throws IOException {
+    Path path = folder.resolve(number + "-" + number);
+    DurableFiles.write(path, "");
+    return new EventFile(path, number, number, 0);
+  }
+
   /** Null if that is not such a file's name. */
-  static @Nullable EventFile at(Path path) {
+  static @Nullable EventFile at(Path path) throws IOException {
     String name = String.valueOf(path.getFileName());
     if (!name.matches("\\d{1,10}-\\d{1,10}")) {
       return null;
@@ -97,23 +110,23 @@ record EventFile(Path path, long first, long last, long bytes) {
         path,
         Long.parseLong(name.substring(0, dash)),
         Long.parseLong(name.substring(dash + 1)),
-        path.toFile().length());
+        Files.size(path));
   }
 
   StoredEvents read(BlockId block) throws IOException {
     ScaleReader in = new ScaleReader(part(1 + block.number() - first));
     if (!in.hash().equals(block.hash())) {
-      throw new IOException(path + " holds another block in the place of " + block);
+      throw new DamagedFile(path + " holds another block in the place of " + block);
     }
     Hash programHash = in.hash();
     return new StoredEvents(in.list(ScaleReader::bytes), programHash, this::program);
   }
 
-  private byte[] program() {
+  private byte[] program() throws FailedRead {
     try {
       return part(0);
     } catch (IOException e) {
-      throw new EventsUnreadable(e);
+      throw FailedRead.of(e);
     }
   }
 
@@ -127,21 +140,21 @@ record EventFile(Path path, long first, long last, long bytes) {
     ScaleReader entry = new ScaleReader(read(index * ENTRY_BYTES, ENTRY_BYTES));
     byte[] part = read(entry.u32(), entry.u32());
     if (part.length == 0 || checksum(part) != entry.u32()) {
-      throw new IOException(path + " is damaged: a checksum is wrong");
+      throw new DamagedFile(path + " is damaged: a checksum is wrong");
     }
     return new LZ4DecompressorWithLength(LZ4.safeDecompressor()).decompress(part);
   }
 
   private byte[] read(long offset, long length) throws IOException {
-    if (offset + length > bytes) {
-      throw new IOException(path + " is damaged: it ends early");
+    if (offset + length <= bytes) {
+      try (SeekableByteChannel file = Files.newByteChannel(path)) {
+        byte[] read = Channels.newInputStream(file.position(offset)).readNBytes((int) length);
+        if (read.length == length) {
+          return read;
+        }
+      }
     }
-    try (DataInputStream file = new DataInputStream(new FileInputStream(path.toFile()))) {
-      byte[] read = new byte[(int) length];
-      file.skipNBytes(offset);
-      file.readFully(read);
-      return read;
-    }
+    throw new DamagedFile(path + " is damaged: it ends early");
   }
 
   private static long checksum(byte[] part) {

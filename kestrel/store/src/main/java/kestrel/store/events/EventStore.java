@@ -1,19 +1,22 @@
 package kestrel.store.events;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import kestrel.crypto.Hash;
+import kestrel.files.DamagedFile;
 import kestrel.files.DurableFiles;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.block.Header;
-import kestrel.store.api.EventsUnreadable;
-import kestrel.store.api.StateGone;
+import kestrel.store.api.Damage;
+import kestrel.store.api.FailedRead;
 import kestrel.store.api.StoredEvents;
 import kestrel.store.blocks.BlockStore;
 import kestrel.trie.State;
@@ -33,6 +36,8 @@ public final class EventStore {
   private final Function<Hash, State> states;
   private final NavigableMap<Long, EventFile> files = new ConcurrentSkipListMap<>();
   private final AtomicLong bytes = new AtomicLong();
+  private volatile Consumer<LocalFault> faults = _ -> {};
+  private long failedAt = -1;
 
   public EventStore(Path folder, BlockStore blocks, Function<Hash, State> states) {
     this.folder = folder;
@@ -44,7 +49,7 @@ public final class EventStore {
           add(file);
         }
       }
-    } catch (IOException e) {
+    } catch (IOException | DirectoryIteratorException e) {
       throw new LocalFault("cannot read " + folder + ": " + e, e);
     }
   }
@@ -54,27 +59,39 @@ public final class EventStore {
     bytes.addAndGet(file.bytes());
   }
 
+  public void tellFaultsTo(Consumer<LocalFault> listener) {
+    faults = listener;
+  }
+
+  public void report(FailedRead failed) {
+    if (!(failed instanceof FailedRead.Gone)) {
+      faults.accept(failed.asFault());
+    }
+  }
+
   /**
-   * Null for a block that this node did not execute, that has lost, or whose events have gone.
-   *
-   * @throws EventsUnreadable if their file is damaged
+   * @throws FailedRead.Gone for a block that this node did not execute, that has lost, or whose
+   *     events have been let go
    */
-  public @Nullable StoredEvents read(Header block) {
+  public StoredEvents read(Header block) throws FailedRead {
     try {
       return fromStates(block);
-    } catch (StateGone pruned) {
+    } catch (FailedRead.Gone pruned) {
+      if (!(fileOf(block.number()) instanceof EventFile file)
+          || !FailedRead.catching(() -> blocks.isFinalized(block.id()))) {
+        throw pruned;
+      }
       try {
-        return fileOf(block.number()) instanceof EventFile file && blocks.isFinalized(block.id())
-            ? file.read(block.id())
-            : null;
+        return file.read(block.id());
       } catch (IOException e) {
-        throw new EventsUnreadable(e);
+        throw FailedRead.of(e);
       }
     }
   }
 
-  private StoredEvents fromStates(Header block) {
-    return StateEvents.of(states.apply(block.parentHash()), states.apply(block.hash()));
+  private StoredEvents fromStates(Header block) throws FailedRead {
+    return FailedRead.catching(
+        () -> StateEvents.of(states.apply(block.parentHash()), states.apply(block.hash())));
   }
 
   private @Nullable EventFile fileOf(long number) {
@@ -83,39 +100,67 @@ public final class EventStore {
   }
 
   /**
-   * Call before the parent of this finalized block loses its state, from one thread. When it
-   * returns, the block's events are durable, and so are those of some blocks above.
+   * Call before the parent of this finalized block loses its state, from one thread. It makes the
+   * block's events durable, and those of some blocks above.
+   *
+   * @return false if a read has failed. The state must then stay until a later call succeeds
    */
-  public void keep(long number) {
-    if (fileOf(number) != null) {
-      return;
-    }
-    EventFile.Builder file = null;
-    long last = Math.min(blocks.finalized().number(), number + BlockStore.JUSTIFIED_SPAN - 1);
-    for (long next = number; next <= last && fileOf(next) == null; next++) {
-      Header block = blocks.finalizedHeader(next);
-      try {
-        if (file == null) {
-          file = new EventFile.Builder(block.id(), fromStates(block));
-        } else if (file.bytes() >= ENOUGH_FILE_BYTES || !file.add(block.id(), fromStates(block))) {
-          break;
-        }
-      } catch (LocalFault damage) {
-        // A node that stopped here would stop at every start, for a state that it is about to drop.
-        if (file == null) {
-          log.warn("The events of {} are lost, since {}", block, damage.getMessage());
-        }
-        break;
-      }
-    }
-    if (file == null) {
-      return;
-    }
+  public boolean keep(long number) {
     try {
-      add(file.writeIn(folder));
+      if (fileOf(number) == null) {
+        add(save(number));
+      }
+      return true;
+    } catch (FailedRead.Gone tooSoon) {
+      throw tooSoon.asFault();
+    } catch (FailedRead failed) {
+      if (failedAt != number) {
+        failedAt = number;
+        log.warn(
+            "Old states stay until the events of #{} can be read: {}", number, failed.getMessage());
+      }
+      report(failed);
+      return false;
     } catch (IOException e) {
       throw new LocalFault("cannot write events in " + folder + ": " + e, e);
     }
+  }
+
+  private EventFile save(long number) throws FailedRead, IOException {
+    try {
+      return collect(number).writeIn(folder);
+    } catch (FailedRead.Damaged _) {
+      // The bytes may have been spoiled on their way from the disk.
+    }
+    try {
+      return collect(number).writeIn(folder);
+    } catch (FailedRead.Damaged damaged) {
+      // Waiting would keep every later state for ever.
+      log.error("The events of #{} are lost, since {}", number, damaged.getMessage());
+      report(damaged);
+      return EventFile.lost(folder, number);
+    }
+  }
+
+  private EventFile.Builder collect(long number) throws FailedRead {
+    Header first = finalizedHeader(number);
+    EventFile.Builder file = new EventFile.Builder(first.id(), fromStates(first));
+    long last = Math.min(blocks.finalized().number(), number + BlockStore.JUSTIFIED_SPAN - 1);
+    try {
+      for (long next = number + 1; next <= last && fileOf(next) == null; next++) {
+        Header block = finalizedHeader(next);
+        if (file.blockBytes() >= ENOUGH_FILE_BYTES || !file.add(block.id(), fromStates(block))) {
+          break;
+        }
+      }
+    } catch (FailedRead _) {
+      // That block will begin the next file, and is read again then.
+    }
+    return file;
+  }
+
+  private Header finalizedHeader(long number) throws FailedRead {
+    return FailedRead.catching(() -> blocks.finalizedHeader(number));
   }
 
   /** About how much disk a block's events take, on average. */
@@ -155,9 +200,12 @@ public final class EventStore {
       for (EventFile file : files.values()) {
         file.verify();
       }
+    } catch (DamagedFile e) {
+      throw new Damage(
+          e.getMessage() + ". Move that file away: only those blocks' receipts are lost with it.",
+          e);
     } catch (IOException e) {
-      throw new LocalFault(
-          e.getMessage() + ". Delete that file: only those blocks' receipts are lost with it.", e);
+      throw new LocalFault("cannot read the events in " + folder + ", which may be sound: " + e, e);
     }
   }
 }

@@ -9,6 +9,7 @@ import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
+import kestrel.store.api.FailedRead;
 import kestrel.store.api.StoredEvents;
 import kestrel.trie.State;
 
@@ -36,6 +37,6 @@ final class StateEvents {
     return new StoredEvents(
         pages,
         requireNonNullElse(parent.valueHash(CODE), Hash.of(none)),
-        () -> requireNonNullElse(parent.get(CODE), none));
+        () -> FailedRead.catching(() -> requireNonNullElse(parent.get(CODE), none)));
   }
 }

@@ -24,8 +24,10 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.files.DamagedFile;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.scale.ScaleReader;
+import kestrel.store.api.Damage;
 import kestrel.store.api.StoreOptions;
 import kestrel.store.disk.DatabaseKeys;
 import kestrel.store.disk.RocksDatabase;
@@ -407,7 +409,10 @@ public final class DiskRows implements AutoCloseable {
   }
 
   private LocalFault fault(IOException cause) {
-    return new LocalFault("the rows in " + folder + " failed: " + cause, cause);
+    String message = "the rows in " + folder + " failed: " + cause;
+    return cause instanceof DamagedFile
+        ? new Damage(message, cause)
+        : new LocalFault(message, cause);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import kestrel.files.DamagedFile;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.store.disk.LinuxAio;
@@ -305,7 +306,7 @@ final class RowFile {
   }
 
   private IOException damaged(int position) {
-    return new IOException("%s is damaged at byte %d".formatted(path, position));
+    return new DamagedFile("%s is damaged at byte %d".formatted(path, position));
   }
 
   private static String fileName(long serial, long generation) {

@@ -2,6 +2,7 @@ package kestrel.store.rows;
 
 import kestrel.crypto.Hash;
 import kestrel.protocol.LocalFault;
+import kestrel.store.api.Damage;
 import kestrel.trie.Subtree;
 import kestrel.trie.TrieNode;
 import kestrel.trie.Value;
@@ -129,6 +130,6 @@ public record RowReader(RowSource source, boolean checked) {
   }
 
   private static LocalFault corrupt() {
-    return new LocalFault("the stored state is corrupt: it does not match its hashes");
+    return new Damage("the stored state is corrupt: it does not match its hashes");
   }
 }

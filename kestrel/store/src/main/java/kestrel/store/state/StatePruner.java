@@ -68,7 +68,9 @@ final class StatePruner implements AutoCloseable {
     while (oldest < pruneTo && !closing) {
       BlockId block = finalized(oldest);
       BlockId child = finalized(block.number() + 1);
-      events.keep(child.number());
+      if (!events.keep(child.number())) {
+        return; // The next finalized block brings another try.
+      }
       oldest = child.number();
       database.write(batch -> {
         records.prune(batch, block, child);

@@ -61,7 +61,6 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   private final RocksDatabase database;
   private final RowStore rows;
   private final BlockStore blocks;
-  private final StoreFolder folder;
   private final LayerRecords records;
   private final EventStore events;
   private final StatePruner history;
@@ -73,11 +72,7 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
 
   private final Map<Hash, Layer> live = new ConcurrentHashMap<>();
 
-  /** The writer's alone. */
-  private boolean hasWritten;
-
   public StateStore(RocksDatabase database, RowStore rows, BlockStore blocks, StoreFolder folder) {
-    this.folder = folder;
     this.database = database;
     this.rows = rows;
     this.blocks = blocks;
@@ -244,10 +239,6 @@ public final class StateStore implements BlockUpkeep.States, AutoCloseable {
   private long write(
       BlockId block, long topRow, NewRows added, Supplier<Consumer<RocksDatabase.Batch>> prepared) {
     rows.cache(added);
-    if (!hasWritten) {
-      folder.allowPatches();
-      hasWritten = true;
-    }
     records.add(block, topRow, added, prepared.get());
     rows.unstage(added);
     return syncs.follow();
