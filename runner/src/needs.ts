@@ -44,6 +44,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/^checks\/history\/(doctored|model)\./, { cores: 1, seconds: 120 }],
   [/^checks\/clients\/rivals\./, { seconds: 70 }],
   [/^checks\/bugs\/suite/, { seconds: 60, isSplit: true }],
+  [/^checks\/bugs\/passing-faults/, { seconds: 200, isSplit: true }],
   [/^checks\/bugs\/stalls\//, { seconds: 130, isSplit: true }],
   [/^checks\/clients\/(busy|libraries|mixed-network|quotes|rust)\./, { cores: 3, seconds: 110 }],
   [

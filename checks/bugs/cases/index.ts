@@ -8,7 +8,6 @@ import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { loadJump } from "./load-jump-never-recovers.js";
 import { lostCopy, lostDisk, lostMachine } from "./lost-disk-gives-out-nonce.js";
 import { oneCopy } from "./one-copy.js";
-import { passingFaults } from "./passing-faults.js";
 import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { rehearsal } from "./rehearse-skips-wallet-payments.js";
@@ -20,7 +19,6 @@ import { unseenRollback } from "./unseen-rollback.js";
 /** The longest come first. */
 export const CASES: Case[] = [
   surrounded,
-  ...passingFaults,
   badGhost,
   prunedPeers,
   importTrustsOldKeys,

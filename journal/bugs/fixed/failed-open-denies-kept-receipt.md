@@ -8,6 +8,6 @@
 
 **Fix.** A `LocalFault` is answered with 4005, and sets `local_fault`. Only a damaged events file gives 4002, and that now sets the condition too. The condition used to last until a restart. After a fault that is no damage it now ends in ten minutes, or one shortage of file descriptors would keep a node out of its balancer.
 
-**Tests.** `OldEventsTest`, `RefusalsTest`, `ActivityTest` and `passing-faults.ts`.
+**Tests.** `OldEventsTest`, `RefusalsTest`, `ActivityTest` and `checks/bugs/passing-faults.test.ts`.
 
 **Cost.** None known.

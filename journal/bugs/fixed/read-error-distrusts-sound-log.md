@@ -8,6 +8,6 @@
 
 **Fix.** S1 now tells absent and damaged from a read that fails, and the last refuses the start. A damaged file is renamed to `.damaged`, not deleted. A file of other keys that the user may not read is still passed over, since users may share a mirror.
 
-**Tests.** `FailedReadsTest` fails each read and listing of the log and of the mirror in turn. `passing-faults.ts` does so on a real node.
+**Tests.** `FailedReadsTest` fails each read and listing of the log and of the mirror in turn. `checks/bugs/passing-faults.test.ts` does so on a real node.
 
 **Cost.** A mirror's file that can never be read now keeps the node from starting, until the operator moves it away.

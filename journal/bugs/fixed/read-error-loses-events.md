@@ -8,6 +8,6 @@
 
 **Fix.** After a failed read the state stays, and the next finalized block brings another try. Only damage that two reads find gives a block's events up. An empty file then stands for them, which `db verify` names. Both set `local_fault`. [The decision](../../decisions/node/failed-reads.md) has the types.
 
-**Tests.** `OldEventsTest`, and the cases of `passing-faults.ts`, which fail each open, read, listing and stat of a real node in turn.
+**Tests.** `OldEventsTest`, and `checks/bugs/passing-faults.test.ts`, which fails each open, read, listing and stat of a real node in turn.
 
 **Cost.** While a state stays unreadable, no later one is pruned, so the disk fills until the operator acts.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a folder or file that the system calls absent is absent (S1). Any other failure stops the start or the export. A damaged list is copied to `.damaged` before it is replaced. The identity's copy had the same flaw, and gave a new identity after one failed read.
 
-**Tests.** `KeeperListTest`, `IdentityCopyTest` and `passing-faults.ts`.
+**Tests.** `KeeperListTest`, `IdentityCopyTest` and `checks/bugs/passing-faults.test.ts`.
 
 **Cost.** A full node whose user may not look into the mirror's folder used to run, and answer clients only at finality. It now refuses to start, since it cannot tell whether a list is there.

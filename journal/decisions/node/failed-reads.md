@@ -22,4 +22,4 @@ The store threw three unrelated unchecked types, and each caller guessed which t
 
 **Left as they are.** These carry on after a failed read, and may then write the file anew, since it can be made again: the peers' addresses, the note of the disk's speed, and the set to which a signer holds a node (G12), which has two copies.
 
-**The test.** `checks/bugs/cases/passing-faults.ts` fails each open, read, listing and stat of a real node once, for each kind of file and thread, and starts it again whenever it stops. Failing the n-th call for every n would take thousands of starts.
+**The test.** `checks/bugs/passing-faults.test.ts` fails each open, read, listing and stat of a real node once, for each kind of file and thread, and starts it again whenever it stops. Failing the n-th call for every n would take thousands of starts.

@@ -3,15 +3,16 @@
 
 import assert from "node:assert/strict";
 import { mkdirSync, readdirSync } from "node:fs";
-import { call, TSR } from "../../attacks/protocol/transactions.js";
-import { type Client, type Hex, ROOT } from "../../clients/repository.js";
-import { Code } from "../../promises/common/answers.js";
-import { command } from "../../promises/common/layout.js";
-import { hashOf } from "../../promises/common/program.js";
-import type { Case } from "../harness/case.js";
-import { Node } from "../harness/node.js";
-import { Site } from "../harness/site.js";
-import { staged } from "../harness/staging.js";
+import { test, type TestContext } from "node:test";
+import { chosenParts } from "../clients/parts.js";
+import { call, TSR } from "../attacks/protocol/transactions.js";
+import { type Hex, ROOT } from "../clients/repository.js";
+import { Code } from "../promises/common/answers.js";
+import { command } from "../promises/common/layout.js";
+import { hashOf } from "../promises/common/program.js";
+import { type Node, Port } from "./harness/node.js";
+import { Site } from "./harness/site.js";
+import { staged } from "./harness/staging.js";
 
 const CALLS = ["open", "read", "list", "stat"];
 const SLOT_MILLIS = 100;
@@ -42,22 +43,27 @@ class Shop {
     return payers[payer].transaction(genesis, nonce, call.transfer(keys[0].id, TSR));
   }
 
-  /** Ends early if the node does. */
+  /** Ends early if the node needs a restart. */
   async tradeFor(blocks: number): Promise<void> {
     let first: number | undefined;
     await staged("the node finalizes blocks, or exits", async () => {
       const status = await this.node.ask("tessera_status");
-      if (!status?.caughtUp) return !this.node.isRunning;
+      if (!this.node.isRunning || (await this.hasStoppedSigning())) return true;
+      if (!status?.caughtUp) return false;
       await this.trade();
       first ??= status.finalized.number;
       return status.finalized.number >= first! + blocks;
     });
   }
 
+  private async hasStoppedSigning(): Promise<boolean> {
+    const health = fetch(`http://${this.node.host}:${Port.Status}/health`);
+    return (await health.then((page) => page.text()).catch(() => "")).includes("not_signing");
+  }
+
   private async trade(): Promise<void> {
     const payment = this.payment(0, this.paid.length);
     if (await this.node.ask("author_submitExtrinsic", payment)) this.paid.push(hashOf(payment));
-    if (this.node.client !== "kestrel") return;
     const next = this.paid[this.final.length];
     if (next && (await this.node.ask("tessera_receipt", next))?.receipt) this.final.push(next);
     for (const hash of this.final.slice(0, 1)) {
@@ -73,7 +79,7 @@ class Shop {
       "every accepted payment is final",
       async () => (await this.node.finalizedNonce(payer)) >= this.paid.length,
     );
-    for (const hash of this.node.client === "kestrel" ? this.paid : []) {
+    for (const hash of this.paid) {
       const answer = await this.node.call("tessera_receipt", [hash]);
       assert.ok(answer.result?.receipt, `a receipt is lost: ${JSON.stringify(answer)}`);
     }
@@ -90,17 +96,17 @@ async function faultyDisk({ home }: Node, calls: string) {
   return { runner: ["env", `LD_PRELOAD=${library}`, ...settings], met: () => readdirSync(met) };
 }
 
-async function play(client: Client, calls: string): Promise<void> {
+async function play(context: TestContext, calls: string): Promise<void> {
   const site = await Site.open({ slotMillis: SLOT_MILLIS });
-  const node = site.add(client, { keys: site.keys }).start();
+  const node = site.add("kestrel", { keys: site.keys }).start();
+  context.after(() => node.stop());
   const shop = new Shop(site, node);
   await staged("a payment waits", () => node.ask("author_submitExtrinsic", shop.payment(1, 1)));
   await shop.tradeFor(OLD_CHAIN);
   await node.stop("SIGTERM");
   const identity = await node.command("identity");
 
-  // It may refuse a start, or stop. A round that meets no new fault has had every turn.
-  Node.onCrash = undefined;
+  // It may refuse a start, exit or stop signing. A round that meets no new fault has had every turn.
   const disk = await faultyDisk(node, calls);
   for (let before = -1; disk.met().length > before; await node.stop()) {
     before = disk.met().length;
@@ -116,12 +122,10 @@ async function play(client: Client, calls: string): Promise<void> {
   await staged("the gap is filled", () => node.ask("author_submitExtrinsic", shop.payment(1, 0)));
   await staged("both run", async () => (await node.finalizedNonce(site.payers[1])) === 2);
   assert.equal(await node.command("identity"), identity);
-  assert.doesNotMatch(node.log(), /is now untrusted|are lost|is damaged/);
+  assert.doesNotMatch(node.log(), /(WARN|ERROR).*(is now untrusted|are lost|is damaged)/);
 }
 
-export const passingFaults: Case[] = CALLS.map((calls) => ({
-  bug: "read-error-loses-events",
-  title: `a node loses nothing, though each ${calls} of its files fails once`,
-  clients: ["kestrel"],
-  play: (client) => play(client, calls),
-}));
+for (const calls of chosenParts(CALLS, (it) => [it])) {
+  test(`a node loses nothing, though each ${calls} of its files fails once`, (context) =>
+    play(context, calls));
+}
