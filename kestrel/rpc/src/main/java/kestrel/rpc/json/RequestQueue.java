@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -80,6 +81,7 @@ final class RequestQueue {
   private final Set<Turns> turns = ConcurrentHashMap.newKeySet();
   private final Set<Held> held = ConcurrentHashMap.newKeySet();
   private final Set<Exchange> pausing = ConcurrentHashMap.newKeySet();
+  private final Set<AtomicReference<@Nullable Request>> postponed = ConcurrentHashMap.newKeySet();
   private final AtomicInteger awaitingRoom = new AtomicInteger();
   private final AtomicInteger smallAnswersOwed = new AtomicInteger();
 
@@ -131,6 +133,7 @@ final class RequestQueue {
   void discard() {
     waiting.clear();
     pausing.clear();
+    postponed.forEach(each -> each.set(null));
     held.forEach(Held::release);
     turns.forEach(each -> each.begun.clear());
   }
@@ -279,17 +282,28 @@ final class RequestQueue {
     if (news == null) {
       addAfter(BLOCK_PAUSE_MILLIS, paused);
     } else {
-      news.thenRun(() -> addAgain(paused)).whenComplete((_, failure) -> closeIfFailed(failure));
+      news.thenRun(postpone(paused)).whenComplete((_, failure) -> closeIfFailed(failure));
     }
   }
 
   private void addAfter(long millis, Request request) {
-    channel.eventLoop().schedule(() -> addAgain(request), millis, TimeUnit.MILLISECONDS);
+    channel.eventLoop().schedule(postpone(request), millis, TimeUnit.MILLISECONDS);
   }
 
-  private void addAgain(Request request) {
-    waiting.add(request);
-    changed.run();
+  /** Gives what adds the request again. That does not keep it once the connection has closed. */
+  private Runnable postpone(Request request) {
+    AtomicReference<@Nullable Request> kept = new AtomicReference<>(request);
+    postponed.add(kept);
+    if (!channel.isActive()) {
+      discard();
+    }
+    return () -> {
+      postponed.remove(kept);
+      if (kept.get() instanceof Request again) {
+        waiting.add(again);
+        changed.run();
+      }
+    };
   }
 
   private void replyWhenReleased(Request request, Response reply) {

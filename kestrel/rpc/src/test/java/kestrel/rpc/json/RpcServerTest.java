@@ -10,6 +10,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -43,6 +44,7 @@ import kestrel.protocol.wire.Address;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 class RpcServerTest {
@@ -61,6 +63,7 @@ class RpcServerTest {
   private final CompletableFuture<Subscription> subscribed = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final CompletableFuture<Optional<RpcError>> release = new CompletableFuture<>();
+  private final CompletableFuture<WeakReference<String>> pausedCall = new CompletableFuture<>();
   private final AtomicInteger largeAnswers = new AtomicInteger();
   private final AtomicInteger prepared = new AtomicInteger();
   private final Set<Long> askedFor = ConcurrentHashMap.newKeySet();
@@ -78,6 +81,13 @@ class RpcServerTest {
           calls.forEach(call -> call.number(0, 9_999));
         },
         "grouped");
+    methods.add(
+        "feed",
+        arguments -> {
+          pausedCall.complete(new WeakReference<>(arguments.parsed(0, text -> text)));
+          arguments.waitBriefly(release);
+          return "nothing new";
+        });
     methods.add("shared", _ -> counted(SHARED));
     methods.add("fresh", _ -> counted(Encoded.hex(new byte[1 << 20])));
     methods.add(
@@ -226,6 +236,21 @@ class RpcServerTest {
       assertThat(answers.limit(600).filter(each -> each.group().equals("waited")).count())
           .isLessThan(RequestQueue.MAX_IN_THE_WAY);
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aCallThatWaitsForNewsIsLetGoWhenItsClientHangsUp() throws Exception {
+    try (Socket socket = deafClient()) {
+      socket.getOutputStream().write(frame(call("feed", "\"its parameter\"")));
+      pausedCall.join();
+    }
+
+    while (pausedCall.join().get() != null) {
+      System.gc();
+      Thread.sleep(10);
+    }
+    assertThat(release).isNotDone();
   }
 
   @Test
