@@ -274,6 +274,23 @@ class TroubleTest {
   }
 
   @Test
+  void aNodeThatHasGivenUpItsFinalizedBlocksAnswersAgain() throws Exception {
+    Site.writeGenesis(root);
+    try (Site site = validator("validator", Map.of())) {
+      site.start();
+      site.awaitFinality();
+      site.stop();
+      Folders.delete(site.folder.resolve("data/chain"));
+      site.run("init");
+      site.run("history", "skip", "--round", "1000000", "--give-up-above", "0");
+
+      site.start();
+
+      site.await("chain_getFinalizedHead", JsonNode::isString);
+    }
+  }
+
+  @Test
   void aCommandIsNoStartSoItKeepsALogTrustedWithoutAutoResume() throws Exception {
     Site.writeGenesis(root);
     try (Site site = validator("validator", Map.of("validator.auto_resume", false))) {

@@ -75,6 +75,11 @@ public final class HighestFinalized {
     store.blocks().beforeShowingFinality(this::note);
   }
 
+  /** S12: the operator gives up the blocks above F, which this node will thus never regain. */
+  public void giveUp() {
+    write(store.finalized().id());
+  }
+
   private void note(Header finalized) {
     if (regained || holdsNoted(finalized)) {
       write(finalized.id());

@@ -177,6 +177,9 @@ final class HistoryCommand {
           List.of(),
           List.of(),
           _ -> null);
+      if (givenUpAbove != null) {
+        new HighestFinalized(config.data(), store).giveUp();
+      }
       System.out.printf("This node will go on from %s, at %s.%n", store.finalized(), target);
     }
   }
