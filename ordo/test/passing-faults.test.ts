@@ -32,7 +32,10 @@ const quieten = (context: TestContext) => context.mock.method(console, "log", ()
 const CALLS = ["openSync", "readSync", "readFileSync", "readdirSync", "statSync", "existsSync"];
 
 /** Runs `act` while the disk fails the calls that `fails` picks by their number. Gives their count. */
-async function onBadDisk(fails: (call: number) => boolean, act: () => Promise<unknown>) {
+async function onBadDisk(
+  fails: (call: number, name: string) => boolean,
+  act: () => Promise<unknown>,
+) {
   let count = 0;
   const places = [
     ...CALLS.map((it) => [fs, it]),
@@ -42,7 +45,7 @@ async function onBadDisk(fails: (call: number) => boolean, act: () => Promise<un
   const restorers = (places as [Record<string, Function>, string][]).map(([module, name]) => {
     const real = module[name]!;
     module[name] = (...args: unknown[]) => {
-      if (!fails(count++)) return real(...args);
+      if (!fails(count++, name)) return real(...args);
       if (name === "existsSync") return false;
       const error = Object.assign(new Error("i/o error"), { code: "EIO" });
       if (name.endsWith("Sync")) throw error;
@@ -57,7 +60,7 @@ async function onBadDisk(fails: (call: number) => boolean, act: () => Promise<un
   return count;
 }
 
-/** Fails each call of a start in turn, and then each with the reads that follow. A sound start comes after. */
+/** Fails each call of a start in turn: alone, with the reads that follow, and with all. A sound start comes after. */
 async function failInTurn(
   context: TestContext,
   prepare: (folder: string) => Promise<unknown>,
@@ -69,12 +72,13 @@ async function failInTurn(
   fs.mkdirSync(folder);
   await prepare(folder);
   fs.cpSync(folder, backup, { recursive: true });
-  for (const length of [1, Infinity]) {
-    for (let first = 0, calls = 1; first < calls && first < 100; first++) {
+  for (const lasting of [/^$/, /^read/, /./]) {
+    for (let first = 0, isReached = true; isReached; first++) {
       fs.rmSync(folder, { recursive: true });
       fs.cpSync(backup, folder, { recursive: true });
-      const fails = (call: number) => call >= first && call < first + length;
-      calls = await onBadDisk(fails, () => start(folder));
+      const fails = (call: number, name: string) =>
+        call === first || (call > first && lasting.test(name));
+      isReached = (await onBadDisk(fails, () => start(folder))) > first;
       outcomes.add(await start(folder));
     }
   }
