@@ -10,9 +10,15 @@ import { byteLength, EMPTY, encode, fromHex, toHex, tryDecode, u64 } from "../co
 import { contextAfter, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Draft, Rejected, TracedCall, Valid, Verdict } from "../core/execution/execution.js";
 import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
+import { placesOf } from "../core/execution/places.js";
 import { authors } from "../core/execution/schedule.js";
 import { programOf, type Substitute } from "../core/execution/substitutes.js";
-import { askToValidate, validationIn, type Answer } from "../core/execution/validation.js";
+import {
+  askToValidate,
+  validationIn,
+  type Answer,
+  type Asked,
+} from "../core/execution/validation.js";
 import { witnessing } from "../core/execution/witness.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
@@ -148,14 +154,15 @@ export class Chain {
   async compileAhead(at: Header): Promise<void> {
     const next = this.store.state(at).find(NEXT_CODE)?.heldValue;
     if (!next || next === this.compiledAhead) return;
-    this.compiledAhead = next;
     const [compiling, base] = [this.validating.at(-1)!, this.executing.baseOf(at)];
     const compiled = await compiling.run(at, "compileNext", base);
-    if (!compiled) return;
-    Program.of(this.store.state(at).get(NEXT_CODE)!).adopt(compiled);
-    for (const thread of [this.executing, ...this.validating.slice(0, -1)]) {
-      await thread.run(at, "adoptNext", base, compiled);
+    if (compiled) {
+      Program.of(this.store.state(at).get(NEXT_CODE)!).adopt(compiled);
+      for (const thread of [this.executing, ...this.validating.slice(0, -1)])
+        await thread.run(at, "adoptNext", base, compiled);
     }
+    // Only now, since that state may have been dropped meanwhile.
+    this.compiledAhead = next;
   }
 
   /** Gives each one's answer, and the time that it took. */
@@ -215,22 +222,26 @@ export class Chain {
     this.foreseen.set(transaction, {
       at,
       assumed,
-      outcome: this.askToValidate(at, transaction, assumed),
+      outcome: askToValidate(this.asking(at), transaction, assumed),
     });
   }
 
-  private askToValidate(at: Header, transaction: Transaction, assumed?: Assumption[]): Outcome {
+  private asking(at: Header): Asked {
     const context = this.contexts.obtain(at.hash, () => contextAfter(this.store.genesis, at));
     const [program, state] = [this.program(at), new Overlay(this.store.state(at))];
-    const asked = { program, state, context, fuel: this.store.params.admitFuel };
-    return askToValidate(asked, transaction, assumed);
+    return { program, state, context, fuel: this.store.params.admitFuel };
+  }
+
+  /** R5.1 */
+  placesOf(at: Header, transaction: Transaction): number {
+    return placesOf(this.asking(at), this.store.params, transaction);
   }
 
   validate(at: Header, transaction: Transaction): Answer {
     const early = this.foreseen.get(transaction);
     if (early) this.foreseen.delete(transaction);
     const holds = early?.at === at && early.assumed.every(({ isValid }) => isValid);
-    return validationIn(holds ? early.outcome : this.askToValidate(at, transaction));
+    return validationIn(holds ? early.outcome : askToValidate(this.asking(at), transaction));
   }
 
   /** Nothing if the program gives none. Its blocks are still valid, so the node must go on. */

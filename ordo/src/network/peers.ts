@@ -21,7 +21,8 @@ import {
   parseAddress,
 } from "./addresses.js";
 import { fairSample, sample, type Contact } from "./addresses.js";
-import { call, noteFailure } from "./dialling.js";
+import { asChore } from "./chores.js";
+import { endpointOf, noteFailure } from "./dialling.js";
 import { FEATURES, featuresIn, withFeatures } from "./features.js";
 import { HANDSHAKE_MILLIS } from "./handshake.js";
 import type { Identity } from "./identity.js";
@@ -108,6 +109,7 @@ export class Peers extends EventEmitter<Events> {
     private readonly node: Node,
     private readonly identity: Identity,
     readonly status: () => Message<"status">,
+    maxCallers?: number,
   ) {
     super();
     const { config } = node;
@@ -115,7 +117,7 @@ export class Peers extends EventEmitter<Events> {
     this.features = FEATURES.filter((feature) => feature !== "trees" || config.trees);
     // Each part of the protocol listens once, and Node takes more than ten for a leak.
     this.setMaxListeners(0);
-    this.wire = new Wire(identity, (caller) => this.open(caller));
+    this.wire = new Wire(identity, (caller) => this.open(caller), maxCallers);
     this.proveKeys();
     node.on("keys", (isWithinRun) => this.proveKeys(isWithinRun));
     for (const address of config.bootNodes) {
@@ -128,8 +130,14 @@ export class Peers extends EventEmitter<Events> {
     }
     if (config.discovery) this.rememberPeers();
     this.on("slot", () => this.ledgers.forEach((ledger) => ledger.renew()));
-    this.on("unit", () => this.onUnit());
-    this.on("lap", () => this.maintain());
+    this.on(
+      "unit",
+      asChore("looking for other peers", () => this.onUnit()),
+    );
+    this.on(
+      "lap",
+      asChore("keeping peers", () => this.maintain()),
+    );
     this.on("lap", () => this.proveAgain());
     this.on("getPeers", (peer) => this.sendPeers(peer));
     node.on("finalized", (headers) => this.noteChanges(headers));
@@ -400,7 +408,7 @@ export class Peers extends EventEmitter<Events> {
     contact.isDialling = true;
     contact.seeksOther = seeksOther;
     contact.mayLeadElsewhere = false;
-    const socket = call(this.wire, contact, this.node.config.listen.host);
+    const socket = this.wire.dial(endpointOf(contact));
     const startMillis = (contact.dialledMillis = performance.now());
     socket.on("close", () => {
       contact.isDialling = false;
@@ -455,7 +463,7 @@ export class Peers extends EventEmitter<Events> {
       this.barred.add(peer.origin);
       // A pinned peer may share that address, and only its handshake would show it.
       if (config.pinned.length === 0) this.wire.bar(peer.origin, BARRED_MILLIS);
-      setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS);
+      setTimeout(() => this.barred.delete(peer.origin), BARRED_MILLIS).unref();
     });
     const listening = config.discovery
       ? formatAddress(socket.localAddress!, config.listen.port)
@@ -516,7 +524,9 @@ export class Peers extends EventEmitter<Events> {
 
   private takeHello(peer: Peer, hello: Message<"hello">): void {
     const { genesisHash, client, address, proofs } = hello;
-    ensure(genesisHash === this.node.store.genesis.hash, "it follows another genesis");
+    // That is an honest mistake, for which no other node at its address should be barred.
+    if (genesisHash !== this.node.store.genesis.hash)
+      return peer.close("it follows another genesis");
     const unchecked = new Map(proofs.map(({ key, signature }) => [key, signature]));
     peer.greeting = {
       address: address.toString(),

@@ -26,6 +26,7 @@ import {
   type Priority,
 } from "../core/execution/priority.js";
 import { Fronts } from "./fronts.js";
+import { Queue } from "./queue.js";
 import { Selection } from "./selection.js";
 import { Weakest } from "./weakest.js";
 
@@ -47,6 +48,12 @@ export interface Entry {
   /** As it was when this came. A later `validate` may say otherwise (X7). */
   readonly priority: Priority;
   readonly lastBlock: number;
+  /** R5.1 */
+  readonly places: number;
+  /** The head's number when it last became ready. */
+  since: number;
+  /** It was its sender's next then. */
+  wasNext: boolean;
   /** How many came to the pool before it. */
   readonly arrival: number;
   readonly pooledMillis: number;
@@ -94,6 +101,10 @@ export class Pool extends EventEmitter<{
   readonly entries = new Map<string, Entry>();
   readonly arrivals: Arrivals;
   readyCount = 0;
+  /** Those that are ready, and those of them that have a last block (R5.1). */
+  readonly queues = { ready: new Queue(), expiring: new Queue() };
+  /** Of those of the expiring that were next. The rest of a run may never be paid for. */
+  expiringNextPlaces = 0;
   /** That of the record for this sender and nonce, pooled or not (R5). */
   leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
@@ -123,7 +134,7 @@ export class Pool extends EventEmitter<{
   constructor(
     private readonly chain: Pick<
       Chain,
-      "validate" | "validateAll" | "nonce" | "identify" | "foresee"
+      "validate" | "validateAll" | "nonce" | "identify" | "foresee" | "placesOf"
     >,
     private head: Header,
     private readonly capacity = CAPACITY,
@@ -213,11 +224,12 @@ export class Pool extends EventEmitter<{
     return (this.accounts.get(sender)?.run.at(-1)?.nonce ?? -1) >= nonce;
   }
 
-  /** Ascending. */
-  readyPriorities(): BigUint64Array {
-    return this.ofAllReady(({ priority }) => priority);
+  /** R5.1, whether or not it is pooled. */
+  placesOf(hash: Hash, transaction: Transaction): number {
+    return this.entry(hash)?.places ?? this.chain.placesOf(this.head, transaction);
   }
 
+  /** Ascending. */
   private ofAllReady(priorityOf: (entry: Entry) => Priority): BigUint64Array {
     const all = new BigUint64Array(this.readyCount);
     let count = 0;
@@ -326,6 +338,9 @@ export class Pool extends EventEmitter<{
       nonce,
       priority,
       lastBlock,
+      places: result.places ?? this.chain.placesOf(this.head, transaction),
+      since: 0,
+      wasNext: false,
       arrival: this.submitted++,
       pooledMillis: performance.now(),
       rank: NOT_READY,
@@ -414,7 +429,7 @@ export class Pool extends EventEmitter<{
     this.weight += weightOf(transaction);
     account.bytes += transaction.length;
     this.bytes += transaction.length;
-    if (entry.rank !== NOT_READY) this.readyCount++;
+    if (entry.rank !== NOT_READY) this.countReady(entry, 1);
     if (entry.priority >= REPORT_PRIORITY) this.reports.add(entry);
     const coevals = this.mortal.get(entry.lastBlock);
     if (coevals) coevals.add(entry);
@@ -432,11 +447,19 @@ export class Pool extends EventEmitter<{
     this.weight -= weightOf(transaction);
     account.bytes -= transaction.length;
     this.bytes -= transaction.length;
-    if (entry.rank !== NOT_READY) this.readyCount--;
+    if (entry.rank !== NOT_READY) this.countReady(entry, -1);
     if (entry.priority >= REPORT_PRIORITY) this.reports.delete(entry);
     const coevals = this.mortal.get(entry.lastBlock)!;
     if (coevals.delete(entry) && coevals.size === 0) this.mortal.delete(entry.lastBlock);
     this.noteChange(account);
+  }
+
+  private countReady(entry: Entry, change: 1 | -1): void {
+    this.readyCount += change;
+    this.queues.ready.count(entry, change);
+    if (entry.lastBlock === Infinity) return;
+    this.queues.expiring.count(entry, change);
+    if (entry.wasNext) this.expiringNextPlaces += change * entry.places;
   }
 
   private noteChange(account: Account): void {
@@ -462,7 +485,11 @@ export class Pool extends EventEmitter<{
       const hasChanged = (rank === NOT_READY) !== (entry.rank === NOT_READY);
       entry.rank = rank;
       if (!hasChanged) continue;
-      this.readyCount += rank === NOT_READY ? -1 : 1;
+      if (rank !== NOT_READY) {
+        entry.since = this.head.number;
+        entry.wasNext = entry.nonce === account.nonce;
+      }
+      this.countReady(entry, rank === NOT_READY ? -1 : 1);
       this.emit("status", entry.hash, statusOf(entry), entry);
     }
     if (account.gap?.nonce !== nonce) account.gap = { nonce, since: this.heads };
