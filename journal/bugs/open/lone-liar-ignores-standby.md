@@ -1,8 +1,8 @@
 # `lone-liar-ignores-standby`: a pair's faulty node, alone, can sign beside a standby (open)
 
-**Found by** reading, while mending [`lone-liar-sets-floors`](../fixed/lone-liar-sets-floors.md). It has not been shown on real processes.
+**Found by** reading, while mending [`lone-liar-sets-floors`](../fixed/lone-liar-sets-floors.md). A tester of that fix then showed it on real processes, in 2 runs of 2.
 
-**How it would show.** The signer's log is trusted, its sound node is absent, and the key is started on a standby while the signer still runs. The faulty node never sends Overtaken, and goes on wishing. Both processes vote.
+**How it showed.** The signer's sound node is absent, and a standby takes the key while the signer still runs. The faulty node never sends Overtaken. It has had its own claim finalized before, and shows that proof late, or the log is trusted already. Both processes vote, and the key is slashed.
 
 **Cause.** The signer has no chain. For a lone node it checks that a round has begun (G12), and not what that round's estimate counts.
 

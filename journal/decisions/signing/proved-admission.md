@@ -13,4 +13,11 @@ Two nodes that agree need no proof, since that is quicker and one of them is sou
 
 **A wrong first try.** A partner counted as only following after 16U, even if it had rejoined. The other node's proof then barred a round that it had not saved past. The simulator found that in run -78 of seed 8102.
 
-**What it does not close.** Once the log is trusted, the signer learns of a standby's claim only from its nodes. See [`lone-liar-ignores-standby`](../../bugs/open/lone-liar-ignores-standby.md).
+**Two more, from a tester on real processes, before it was merged.**
+
+- `late-proof-votes-beside-standby`: a proof had no age. The liar kept one back until a standby had taken the key again and voted, and the key was slashed with the sound node present, since that one had joined in between.
+  Beside a present partner, a proof must now be no older than that partner's start. Test: `aProofFromBeforeThePartnersStartCountsForNothing`.
+- `joined-node-cannot-prove-admission`: a node that has joined lacks the last change block's body, so a new signer never learned the set. Showing a bare header would have had an older signer pass it to the partner, as a bad block.
+  So over f known members' precommits now prove what lies 64 blocks below them. Test: `aNodeThatCannotShowTheSetProvesWhatLiesOutOfAVotesReach`.
+
+**What it does not close.** Above the proof's block, the signer learns of a standby's claim only from its nodes. See [`lone-liar-ignores-standby`](../../bugs/open/lone-liar-ignores-standby.md).

@@ -147,7 +147,7 @@ class SubmissionTest {
 
     rival = hashOf(77);
     isFull = false;
-    assertThatThrownBy(this::bond).hasMessageContaining("nothing was sent");
+    assertThatThrownBy(this::bond).hasMessageContainingAll("nothing was sent", "1010");
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
@@ -23,14 +24,20 @@ import org.jspecify.annotations.Nullable;
  * Has one node prove that its keys were admitted (G8), so that nothing rests on its word. It shows
  * a quorum's precommits for a block, and that block's chain down to the keys' claims. The signer
  * then judges as a node would (S14): every other holder of such a key has stopped by that round.
+ *
+ * <p>If the signer has not learned the present set, it knows only that an honest member has
+ * precommitted the block. That member had finalized what lies a vote's reach below it (F3).
  */
 final class AdmissionProof {
   /** The round that finalized a block whose chain admits the key, and that block's slot. */
   record Proved(Position round, long slot) {}
 
-  /** The way down from a final block. */
+  /** The way down from a precommitted block. */
   private static final class Walk {
     final Ballot decided;
+
+    /** The blocks up to this number are known to be final. */
+    final long finalNumber;
 
     /** The claims that no block so far has outbid. */
     final Map<Key, Claim> claims;
@@ -39,7 +46,8 @@ final class AdmissionProof {
     Hash next;
     long slot;
 
-    Walk(Ballot decided, Map<Key, Claim> claims) {
+    Walk(Ballot decided, long finalNumber, Map<Key, Claim> claims) {
+      this.finalNumber = finalNumber;
       this.decided = decided;
       this.claims = new HashMap<>(claims);
       this.next = decided.target().hash();
@@ -55,7 +63,7 @@ final class AdmissionProof {
   private long retryAtMillis;
 
   /** One Show is checked for each Ask, so that the node cannot keep the signer busy. */
-  private boolean awaitsVotes;
+  private final Set<Long> awaitedSets = new TreeSet<>();
 
   AdmissionProof(
       ChainParams params, Frontier frontier, BiPredicate<Key, Claim> isAnotherProcesses) {
@@ -71,33 +79,38 @@ final class AdmissionProof {
   void forget() {
     proved.clear();
     walk = null;
-    awaitsVotes = false;
+    awaitedSets.clear();
   }
 
   /** The next block of the walk. One that is not shown within U ends it, and votes begin anew. */
-  @Nullable Ask ask(long nowMillis) {
+  List<Ask> ask(long nodesSet, long nowMillis) {
     if (walk != null && isBlockDue) {
       isBlockDue = false;
       retryAtMillis = nowMillis + params.unitMillis();
-      return new AskBlock(walk.next);
+      return List.of(new AskBlock(walk.next));
     }
     if (nowMillis < retryAtMillis) {
-      return null;
+      return List.of();
     }
     walk = null;
-    awaitsVotes = true;
+    awaitedSets.clear();
+    awaitedSets.add(frontier.followed().id());
+    awaitedSets.add(nodesSet);
     retryAtMillis = nowMillis + params.gossipMillis() / 2;
-    return new AskVotes(frontier.followed().id());
+    return awaitedSets.stream().<Ask>map(AskVotes::new).toList();
   }
 
   /**
    * @param admitted the claims by which the node says that its keys were admitted
    */
   void shown(List<Vote> votes, Map<Key, Claim> admitted) {
-    if (awaitsVotes && frontier.isOfFollowedSet(votes)) {
-      awaitsVotes = false;
-      if (frontier.decidedBy(votes) instanceof Ballot decided) {
-        walk = new Walk(decided, admitted);
+    long set = votes.isEmpty() ? -1 : votes.getFirst().ballot().position().setId();
+    if (awaitedSets.remove(set) && frontier.precommittedIn(set, votes) instanceof Ballot named) {
+      long depth = set == frontier.followed().id() ? 0 : Ballot.REACH_BLOCKS;
+      long finalNumber = named.target().number() - depth;
+      if (admitted.values().stream().anyMatch(claim -> claim.base() < finalNumber)) {
+        awaitedSets.clear();
+        walk = new Walk(named, finalNumber, admitted);
         isBlockDue = true;
       }
     }
@@ -119,7 +132,7 @@ final class AdmissionProof {
   /** A greater claim has no lower base, so only a block above the key's base can count it. */
   private void read(Walk down, Key key, List<Claim> echoed, long number) {
     Claim claim = down.claims.getOrDefault(key, Claim.ZERO);
-    if (echoed.contains(claim)) {
+    if (number <= down.finalNumber && echoed.contains(claim)) {
       down.counted.add(key);
     }
     boolean isOutbid =

@@ -59,8 +59,8 @@ final class ClaimDesk {
   private static final class Session {
     final long run;
 
-    /** Whether the node reads every block, since its F was genesis at this start. */
-    final boolean readsAll;
+    /** That of the node's F at this start. It reads every block above. */
+    final long firstSlot;
 
     final Map<Key, Draw> draws = new TreeMap<>();
     final Map<Key, Admission> admissions = new HashMap<>();
@@ -83,9 +83,9 @@ final class ClaimDesk {
     /** The partner's, when Terms was last worked out. */
     long partnersSlot;
 
-    Session(long run, boolean readsAll) {
+    Session(long run, long firstSlot) {
       this.run = run;
-      this.readsAll = readsAll;
+      this.firstSlot = firstSlot;
     }
   }
 
@@ -185,6 +185,11 @@ final class ClaimDesk {
         : null;
   }
 
+  /** Whether the node would tell of a standby's claim in any block above that slot. */
+  boolean readsAllAbove(Seat seat, long slot) {
+    return sessions.get(seat) instanceof Session session && session.firstSlot <= slot;
+  }
+
   boolean isAnotherProcesses(Key key, Claim claim) {
     return !ownRuns.contains(claim.run()) && isClaim(key, claim);
   }
@@ -193,7 +198,7 @@ final class ClaimDesk {
     if (!sessions.containsKey(seat)) {
       long run = random.nextLong() >>> Short.SIZE;
       ownRuns.add(run);
-      sessions.put(seat, new Session(run, seat.finalizedSlot() == 0));
+      sessions.put(seat, new Session(run, seat.finalizedSlot()));
       mayHaveChanged = true;
     }
   }
@@ -432,7 +437,7 @@ final class ClaimDesk {
 
   /** No process came before a launch, and the node has met none since. */
   private boolean isFirstHolder(Session session, Key key) {
-    return isLaunch && session.readsAll && !come.contains(key) && !strangers.containsKey(key);
+    return isLaunch && session.firstSlot == 0 && !come.contains(key) && !strangers.containsKey(key);
   }
 
   /** The partner has read every block since its own wait began, and found no other holder. */

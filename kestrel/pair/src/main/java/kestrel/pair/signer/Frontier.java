@@ -113,14 +113,14 @@ final class Frontier {
     return provedNumber;
   }
 
-  boolean isOfFollowedSet(List<Vote> votes) {
-    return !votes.isEmpty() && votes.getFirst().ballot().position().setId() == setId;
-  }
-
-  /** The precommit that a quorum of the followed set has signed, whose target is thus final. */
-  @Nullable Ballot decidedBy(List<Vote> votes) {
-    return commonestPrecommit(votes, setId) instanceof Ballot named
-            && areSigned(members.threshold(), votes, named::equals)
+  /**
+   * The commonest precommit of that set, if a quorum has signed it. A later set's quorum cannot be
+   * counted, so there it is enough that an honest member has.
+   */
+  @Nullable Ballot precommittedIn(long shownSet, List<Vote> votes) {
+    return shownSet >= setId
+            && commonestPrecommit(votes, shownSet) instanceof Ballot named
+            && hasEnded(named.position(), votes, named::equals)
         ? named
         : null;
   }

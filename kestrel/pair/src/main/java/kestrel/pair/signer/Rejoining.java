@@ -103,12 +103,14 @@ final class Rejoining {
   List<Delivery> askForProofs(long nowMillis) {
     List<Delivery> asks = new ArrayList<>();
     for (Seat seat : attendance.seats()) {
-      AdmissionProof proof = proofs.get(seat.index);
       seat.owesProof =
           goesAlone(seat)
-              && rejoined.get(seat.index).keySet().stream().anyMatch(key -> proof.of(key) == null);
-      if (seat.owesProof && proof.ask(nowMillis) instanceof Ask ask) {
-        asks.add(new Delivery(seat.index, ask));
+              && rejoined.get(seat.index).keySet().stream()
+                  .anyMatch(key -> proofOf(seat, key) == null);
+      if (seat.owesProof && seat.progress instanceof Progress told) {
+        for (Ask ask : proofs.get(seat.index).ask(told.position().setId(), nowMillis)) {
+          asks.add(new Delivery(seat.index, ask));
+        }
       }
     }
     return asks;
@@ -149,12 +151,23 @@ final class Rejoining {
   private @Nullable SigningRequest byProof(Seat seat, Key key) {
     if (goesAlone(seat)
         && rejoined.get(seat.index).get(key) instanceof Rejoins told
-        && proofs.get(seat.index).of(key) instanceof AdmissionProof.Proved proved
+        && proofOf(seat, key) instanceof AdmissionProof.Proved proved
         && told.last().isAfter(proved.round())
         && (failsOver || isDoneWith(attendance.partnerOf(seat), key, proved.round()))) {
       return trust(key, proved.round(), proved.slot());
     }
     return null;
+  }
+
+  /**
+   * A standby may have come since the proved block, so a present partner must have read on from it.
+   */
+  private AdmissionProof.@Nullable Proved proofOf(Seat seat, Key key) {
+    Seat partner = attendance.partnerOf(seat);
+    return proofs.get(seat.index).of(key) instanceof AdmissionProof.Proved proved
+            && (!partner.isPresent() || claims.readsAllAbove(partner, proved.slot()))
+        ? proved
+        : null;
   }
 
   /** A partner that has rejoined too may still need that round, until it has saved a later one. */

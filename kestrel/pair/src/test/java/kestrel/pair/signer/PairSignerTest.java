@@ -1092,6 +1092,41 @@ class PairSignerTest {
     assertThat(heard(A, Sealed.class)).map(it -> it.header().slot()).containsExactly(27L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 11})
+  void aProofFromBeforeThePartnersStartCountsForNothing(int partnersSlot) throws SignerException {
+    loseTheLog();
+    progress[B] = at(5, partnersSlot);
+    signer = restart();
+    say(B, new ClaimMessage.Start(last(B, Keys.class).run()));
+    progress[A] = at(6, 10);
+    say(A, progress[A]);
+    Challenge claim = rejoin(A);
+    showEndOfSet(B, 6, 0, 1, 2);
+    for (int slot = 12; slot < 32; slot++) {
+      progress[B] = at(slot, slot);
+      pass(6000, A, B);
+      showRound(A, 5, 3, claim);
+    }
+
+    assertThat(signer.status().untrustedKeys()).isEqualTo(partnersSlot == 10 ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 65})
+  void aNodeThatCannotShowTheSetProvesWhatLiesOutOfAVotesReach(int blocks) throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    loseTheLog();
+    restartWithoutB();
+    signer.disconnected(B);
+    say(A, new Progress("test", false, new Position(9, 6), GENESIS, 100));
+
+    List<Header> chain = chainEchoing(rejoin(A), blocks, 100);
+    showChain(A, new Position(9, 5), 2, chain);
+
+    assertThat(signer.status().untrustedKeys()).isEqualTo(blocks == 65 ? 0 : 1);
+  }
+
   @Test
   @KnownBug(value = "lone-liar-ignores-standby", failsWith = "votes beside the standby")
   void aLoneNodeHasNothingSignedAboveAStandbysFinalClaim() throws SignerException {
@@ -1244,7 +1279,7 @@ class PairSignerTest {
     say(A, at(6, 100));
     Challenge claim = rejoin(A);
     assertThat(signer.status().untrustedKeys()).isOne();
-    showRound(A, 5, 3, claim);
+    showChain(A, new Position(7, 5), 3, chainEchoing(claim, 2, 100));
 
     assertThat(signer.status().untrustedKeys()).isZero();
   }
@@ -1483,6 +1518,7 @@ class PairSignerTest {
     loseTheLog();
     signer = restart();
     Challenge claim = rejoin(sound);
+    say(1 - sound, new ClaimMessage.Start(last(A, Keys.class).run()));
     for (int slot = 11; slot < 30; slot++) {
       progress[sound] = at(slot + 1, slot + 1);
       progress[1 - sound] = at(slot, slot);
@@ -1528,7 +1564,8 @@ class PairSignerTest {
       throws SignerException {
     loseTheLog();
     signer = restart();
-    Challenge claim = drawClaim(A);
+    Challenge claim = rejoiner == Rejoiner.NOBODY ? drawClaim(A) : rejoin(A);
+    say(B, new ClaimMessage.Start(last(B, Keys.class).run()));
     for (int slot = 11; slot < 60; slot++) {
       progress[B] = rejoiner == Rejoiner.ONE_IN_A_STALL ? at(5, 10) : at(slot, slot);
       progress[A] =
@@ -1539,6 +1576,7 @@ class PairSignerTest {
           };
       pass(6000, A, B);
       showRound(B, progress[B].position().round() - 1, 3, claim);
+      showRound(A, progress[A].position().round() - 1, 3, new Challenge(1, 2));
       if (rejoiner != Rejoiner.NOBODY) {
         say(A, new Rejoined(last(A, Keys.class).run(), KEY));
       }
@@ -1750,6 +1788,7 @@ class PairSignerTest {
     loseTheLog();
     signer = restart();
     say(B, at(9, 14));
+    say(A, new ClaimMessage.Start(last(A, Keys.class).run()));
     Challenge claim = rejoin(B);
     assertThat(signer.status().untrustedKeys()).isOne();
 
@@ -2078,21 +2117,41 @@ class PairSignerTest {
   /** So many members have precommitted the child of a block that echoes the value. */
   private void showRound(int node, long round, int members, Challenge echoed, Challenge... inChild)
       throws SignerException {
-    Signature seal = Signature.fromBytes(new byte[Signature.BYTES]);
-    Header echoing =
-        new UnsealedHeader(GENESIS, 9, hash(1), Body.EMPTY.root(), 9, 0, null)
-            .echoing(List.of(echoed))
-            .seal(seal);
-    Header child =
-        new UnsealedHeader(echoing.hash(), 10, hash(1), Body.EMPTY.root(), 10, 0, null)
-            .echoing(List.of(inChild))
-            .seal(seal);
     showEndOfSet(node, 6, 0, 1, 2);
+    showChain(node, new Position(7, round), members, chainEchoing(echoed, 2, 10, inChild));
+  }
+
+  /** From #9, which echoes the value, to a block of that slot. */
+  private static List<Header> chainEchoing(
+      Challenge echoed, int length, long lastSlot, Challenge... inLast) {
+    List<Header> chain = new ArrayList<>();
+    for (int index = 0; index < length; index++) {
+      Hash parent = index == 0 ? GENESIS : chain.getLast().hash();
+      long slot = lastSlot - (length - 1 - index);
+      chain.add(
+          new UnsealedHeader(parent, 9 + index, hash(1), Body.EMPTY.root(), slot, 0, null)
+              .echoing(index == 0 ? List.of(echoed) : List.of(inLast))
+              .seal(Signature.fromBytes(new byte[Signature.BYTES])));
+    }
+    return chain;
+  }
+
+  /**
+   * So many members have precommitted its last block. The node shows only those that it is asked
+   * for.
+   */
+  private void showChain(int node, Position round, int members, List<Header> chain)
+      throws SignerException {
     pass(500);
+    int[] voters = IntStream.range(0, members).toArray();
+    int seen = heard.get(node).size();
     say(
         node,
-        new ShowVotes(precommits(7, round, child.id(), IntStream.range(0, members).toArray())));
-    say(node, new ShowBlock(new Block(child, Body.EMPTY)));
-    say(node, new ShowBlock(new Block(echoing, Body.EMPTY)));
+        new ShowVotes(precommits(round.setId(), round.round(), chain.getLast().id(), voters)));
+    for (Header block : chain.reversed()) {
+      if (heard.get(node).lastIndexOf(new AskBlock(block.hash())) >= seen) {
+        say(node, new ShowBlock(new Block(block, Body.EMPTY)));
+      }
+    }
   }
 }
