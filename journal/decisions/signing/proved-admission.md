@@ -20,4 +20,6 @@ Two nodes that agree need no proof, since that is quicker and one of them is sou
 - `joined-node-cannot-prove-admission`: a node that has joined lacks the last change block's body, so a new signer never learned the set. Showing a bare header would have had an older signer pass it to the partner, as a bad block.
   So over f known members' precommits now prove what lies 64 blocks below them. Test: `aNodeThatCannotShowTheSetProvesWhatLiesOutOfAVotesReach`.
 
+The same tester then read that a liar could hide the standby from its partner, by raising the log's term with a later claim. A proof now counts only of the node's greatest. Test: `aProofCountsOnlyOfTheNodesGreatestClaim`.
+
 **What it does not close.** Above the proof's block, the signer learns of a standby's claim only from its nodes. See [`lone-liar-ignores-standby`](../../bugs/open/lone-liar-ignores-standby.md).

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * precommitted the block. That member had finalized what lies a vote's reach below it (F3).
  */
 final class AdmissionProof {
-  /** The round that finalized a block whose chain admits the key, and that block's slot. */
-  record Proved(Position round, long slot) {}
+  /** The round that finalized a block whose chain counts the claim, and that block's slot. */
+  record Proved(Claim claim, Position round, long slot) {}
 
   /** The way down from a precommitted block. */
   private static final class Walk {
@@ -141,7 +141,7 @@ final class AdmissionProof {
     if (isOutbid || number <= claim.base() + 1) {
       down.claims.remove(key);
       if (!isOutbid && down.counted.contains(key)) {
-        proved.put(key, new Proved(down.decided.position(), down.slot));
+        proved.put(key, new Proved(claim, down.decided.position(), down.slot));
       }
     }
   }

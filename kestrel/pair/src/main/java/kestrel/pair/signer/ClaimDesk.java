@@ -394,7 +394,8 @@ final class ClaimDesk {
     orders.add(new SigningRequest.BeginTerm(key, agreed));
   }
 
-  private Claim termAt(Seat seat, Key key) {
+  /** The greatest claim by which that node has said that the key was admitted. */
+  Claim termAt(Seat seat, Key key) {
     return terms.get(seat.index).getOrDefault(key, Claim.ZERO);
   }
 

@@ -161,11 +161,13 @@ final class Rejoining {
 
   /**
    * A standby may have come since the proved block, so a present partner must have read on from it.
+   * And it tells only of claims above the log's term, which the node's greatest claim may raise.
    */
   private AdmissionProof.@Nullable Proved proofOf(Seat seat, Key key) {
     Seat partner = attendance.partnerOf(seat);
     return proofs.get(seat.index).of(key) instanceof AdmissionProof.Proved proved
-            && (!partner.isPresent() || claims.readsAllAbove(partner, proved.slot()))
+            && !claims.termAt(seat, key).isGreaterThan(proved.claim())
+            && (failsOver || !partner.isPresent() || claims.readsAllAbove(partner, proved.slot()))
         ? proved
         : null;
   }

@@ -1112,6 +1112,27 @@ class PairSignerTest {
     assertThat(signer.status().untrustedKeys()).isEqualTo(partnersSlot == 10 ? 0 : 1);
   }
 
+  /** The later claim may become the log's term, which hides a standby's from the partner. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProofCountsOnlyOfTheNodesGreatestClaim(boolean hasGreater) throws SignerException {
+    showEndOfSet(B, 6, 0, 1, 2);
+    loseTheLog();
+    restartWithoutB();
+    signer.disconnected(B);
+    say(A, at(6, 10));
+    Challenge claim = rejoin(A);
+    if (hasGreater) {
+      pass(6000, A);
+      say(A, new ClaimMessage.Draw(KEY, 30, false));
+      say(A, new ClaimMessage.Admitted(KEY, Claim.of(last(A, ClaimMessage.Drawn.class).value())));
+      say(A, new ClaimMessage.Admitted(KEY, Claim.of(claim)));
+    }
+    showRound(A, 5, 3, claim);
+
+    assertThat(signer.status().untrustedKeys()).isEqualTo(hasGreater ? 1 : 0);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {64, 65})
   void aNodeThatCannotShowTheSetProvesWhatLiesOutOfAVotesReach(int blocks) throws SignerException {
@@ -1788,7 +1809,6 @@ class PairSignerTest {
     loseTheLog();
     signer = restart();
     say(B, at(9, 14));
-    say(A, new ClaimMessage.Start(last(A, Keys.class).run()));
     Challenge claim = rejoin(B);
     assertThat(signer.status().untrustedKeys()).isOne();
 
