@@ -36,7 +36,10 @@ async function start(context: TestContext) {
     await Promise.all([store.database.close(), authors.database.close(), journal.close()]);
     await net.close();
   });
-  const keepers = await KeeperList.open(config, store.genesis.hash, journal, Buffer.from("secret"));
+  const keepers = await KeeperList.open(config, store.genesis.hash, journal, {
+    key: store.genesis.hash,
+    secret: Buffer.from("secret"),
+  });
   const node = new Node(config, store, undefined, undefined, journal, keepers);
   const [building, author] = [new Chain(authors), member(0)];
   let slot = 0;

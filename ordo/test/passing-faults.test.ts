@@ -169,7 +169,10 @@ test("a damaged mirror is set aside", async (context) => {
 
 function openList(mirror: string, data: string): Promise<KeeperList> {
   const settings = { name: "node", mirror, data: join(mirror, data), keepers: [] };
-  return KeeperList.open(settings, ZERO_HASH, diskOf(new Map()), Buffer.from("secret"));
+  return KeeperList.open(settings, ZERO_HASH, diskOf(new Map()), {
+    key,
+    secret: Buffer.from("secret"),
+  });
 }
 
 for (const data of ["data", "new-path"]) {

@@ -32,7 +32,11 @@ export async function start(context: TestContext, { isNamed = false, hasSpare = 
   return {
     ...{ net, author, keeper, spare, entry, payment },
     data: join(entry.folder, "data"),
-    list: listPath(readConfig(entry.config), net.genesis.hash),
+    list: listPath(
+      readConfig(entry.config),
+      net.genesis.hash,
+      entry.command("identity").stdout.trim(),
+    ),
     pay: (nonce: number) => entry.call("author_submitExtrinsic", payment(nonce)),
     nextNonce: () => entry.answer("system_accountNextIndex", alice.key),
     /** The author's pool may have them too, but not after a restart. The entry then dials it. */

@@ -3,6 +3,7 @@
 import { STALE_UNITS } from "../core/consensus/slots.js";
 import type { Node } from "../node/node.js";
 import { SHARES } from "../steps.js";
+import { Adopting } from "./adopting.js";
 import { Announces } from "./announces.js";
 import { Answerer } from "./answers.js";
 import { ClaimGossip } from "./claims.js";
@@ -79,6 +80,7 @@ export class Network {
     const seeking = (node.seeking = new Seeking(node, peers));
     node.recall = new Recall(node, peers, seeking);
     node.nonceQuestions = new NonceQuestions(node, peers, seeking, new Keeping(node, peers));
+    new Adopting(node, peers);
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     new Wants(node, peers);
     new Pings(node, peers);

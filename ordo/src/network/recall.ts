@@ -55,10 +55,10 @@ export class Recall {
 
   /** Why clients are refused, if they are. It is for the log alone. */
   get obstacle(): string | undefined {
-    const { isRecalling, isUnreadable, path } = this.node.keepers;
+    const { isRecalling, unreadable } = this.node.keepers;
     if (!isRecalling) return undefined;
-    if (isUnreadable)
-      return `this node cannot tell who has its copies, since it cannot read ${path}`;
+    if (unreadable)
+      return `this node cannot tell who has its copies, since it cannot read ${unreadable}`;
     const awaited = [...this.errands]
       .filter(([, { kind }]) => kind === "awaited")
       .map(([{ keeper, finalizedNumber }]) => {

@@ -20,8 +20,8 @@ import { Network } from "../network/network.js";
 import { Pairing } from "../pairing/pairing.js";
 import { exportAccepted, importAccepted } from "../pool/moving.js";
 import { hasJournal, Journal } from "../pool/journal.js";
-import { KeeperList } from "../pool/keepers.js";
-import { isCurrent, listPath, readList } from "../pool/lists.js";
+import { KeeperList, UNKNOWN } from "../pool/keepers.js";
+import { listPath, newerList } from "../pool/lists.js";
 import { RpcServer } from "../rpc/server.js";
 import { termAbove } from "../core/signing/claim.js";
 import { SigningFolder } from "../signing/folder.js";
@@ -130,7 +130,7 @@ export async function run(config: Config): Promise<void> {
   const accepted = await openAccepted(config);
   const identity = await loadIdentity(config);
   await copyIdentity(config, identity);
-  const keepers = await KeeperList.open(config, store.genesis.hash, accepted, identity.secret);
+  const keepers = await KeeperList.open(config, store.genesis.hash, accepted, identity);
   const node = new Node(config, store, signing, rounds, accepted, keepers);
   // So that no first block waits for the thread, or for its program to be compiled.
   void node.chain.rehearse(node.tree.head.header, []).catch(orDropped);
@@ -225,9 +225,10 @@ async function openToExport(config: Config): Promise<Journal> {
       `no node has saved accepted transactions in ${config.data}. Is it the right folder?`,
     );
   }
-  const path = listPath(config, readGenesis(config.genesis).hash);
-  const list = readList(path);
-  if (list && list.keepers.length > 0 && !isCurrent(list, journal)) {
+  const genesis = readGenesis(config.genesis).hash;
+  const { key = UNKNOWN } = (await readIdentity(identityFile(config.data))) ?? {};
+  const path = newerList(listPath(config, genesis, key), { genesis, data: config.data }, journal);
+  if (path) {
     throw new Error(
       `${config.data} is older than ${path}. Run the node until it has its keepers' copies, ` +
         `or delete that list to do without them`,

@@ -63,11 +63,16 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const saved = restored(transaction);
     const earlier = this.table.byHash.get(hashOf(transaction));
     const kept = earlier ?? this.table.add(saved, this.nameFor(saved));
+    this.adopt(kept);
+    this.review.beginSoon();
+    return kept;
+  }
+
+  /** It keeps its names, its age and its place. */
+  adopt(kept: Kept): void {
     if (!kept.isOwn) this.table.amend(kept, { isOwn: true });
     if (kept.hearsay) this.table.confirm(kept);
     this.emit("owned", kept);
-    this.review.beginSoon();
-    return kept;
   }
 
   /** R5.7: from a peer that no list names, which may have forged it. */

@@ -5,7 +5,7 @@
 
 import { randomBytes } from "node:crypto";
 import { dirname } from "node:path";
-import type { Hash } from "../core/codec/block.js";
+import type { Hash, Key } from "../core/codec/block.js";
 import { toHex } from "../core/codec/scale.js";
 import { blake2b } from "../core/crypto.js";
 import { isPresent, makeFolder, removeFile, setAside } from "../disk.js";
@@ -13,8 +13,8 @@ import type { Config } from "../node/config.js";
 import { report } from "../report.js";
 import { STAMPS } from "./journal.js";
 import type { Disk } from "./kept.js";
-import { formerLists, isCurrent, listPath, readList, Stamps, writeList } from "./lists.js";
-import type { FormerList, Keeper } from "./lists.js";
+import { formerLists, isCurrent, isNewer, listPath, readList, Stamps, writeList } from "./lists.js";
+import type { Found, Keeper, Owner } from "./lists.js";
 
 const REPORT_EVERY_MILLIS = 60_000;
 const PAST_KEEPERS = 4;
@@ -23,7 +23,6 @@ const PAST_KEEPERS = 4;
 export const UNKNOWN = toHex(Buffer.alloc(32));
 
 type Settings = Pick<Config, "name" | "data" | "mirror" | "keepers">;
-type Owner = { name: string; genesis: Hash; data: string };
 
 const keyOf = ({ identity, address, name }: Keeper) => `${identity} ${address} ${name}`;
 
@@ -44,12 +43,12 @@ export class KeeperList {
   readonly atStart: Keeper[];
   /** Of its own list, and of the others that it waits by. */
   readonly paths: string[];
-  /** The list is damaged, and the data does not vouch for itself. */
-  readonly isUnreadable: boolean;
+  /** A list of its place that is damaged, if the data does not vouch for itself. */
+  readonly unreadable?: string;
   /** R5.5: until this is unset, the data may lack something that a keeper has. */
   isRecalling: boolean;
-  private readonly isDamaged: boolean;
-  private readonly former: FormerList[];
+  private readonly damaged: string[];
+  private readonly former: Found[];
   private stamp?: string;
   private readonly reliances = new Map<Hash, Keeper[]>();
   /** How many transactions rely on each. */
@@ -72,33 +71,38 @@ export class KeeperList {
     const { name } = owner;
     const own = readList(path);
     const isUpToDate = !!own && isCurrent(own, disk);
-    this.former = isUpToDate ? [] : formerLists(path, owner);
+    const others = isUpToDate ? { lists: [], damaged: [] } : formerLists(path, owner, disk);
+    this.former = others.lists;
+    this.damaged = [...(!own && isPresent(path) ? [path] : []), ...others.damaged];
+    this.unreadable = disk.read(Stamps, STAMPS) ? undefined : this.damaged.at(0);
     const lists = [...this.former, ...(own ? [{ ...own, path }] : [])];
-    const newer = lists.filter((list) => list.keepers.length > 0 && !isCurrent(list, disk));
+    const newer = lists.filter((list) => isNewer(list, disk));
     const named = (address: string) => ({ identity: UNKNOWN, address, mayBePrivate: true, name });
     this.name = name;
-    this.stamp = own?.stamp;
+    this.stamp = (own ?? lists.find((list) => isCurrent(list, disk)))?.stamp;
     this.listed = lists.flatMap(({ keepers }) => keepers);
     this.past = lists.flatMap(({ past = [] }) => past);
     this.awaited = distinct([...settings.keepers.map(named), ...newer.flatMap((it) => it.keepers)]);
     this.others = distinct([...this.past, ...this.listed], this.awaited);
     this.atStart = [...this.awaited, ...distinct(this.listed, this.awaited)];
-    this.paths = [...new Set([path, ...newer.map((list) => list.path)])];
+    this.paths = [...new Set([path, ...this.damaged, ...newer.map((list) => list.path)])];
     this.isOutdated = !isUpToDate || own.name !== name || own.data !== owner.data;
-
-    this.isDamaged = !own && isPresent(path);
-    this.isUnreadable = this.isDamaged && !disk.read(Stamps, STAMPS);
-    this.isRecalling = this.isUnreadable || this.awaited.length > 0;
+    this.isRecalling = !!this.unreadable || this.awaited.length > 0;
   }
 
-  /** `secret` is the identity's, so that every backup has the name, and no stranger can guess it. */
-  static async open(settings: Settings, genesis: Hash, disk: Disk, secret: Buffer) {
-    const path = listPath(settings, genesis);
+  /** The name comes from the identity's secret, so that every backup has it, and no stranger can guess it. */
+  static async open(
+    settings: Settings,
+    genesis: Hash,
+    disk: Disk,
+    { key, secret }: { key: Key; secret: Buffer },
+  ) {
+    const path = listPath(settings, genesis, key);
     const source = settings.keepers.length > 0 ? Buffer.from(settings.name) : secret;
     const owner = { name: toHex(blake2b(source).subarray(0, 16)), genesis, data: settings.data };
     const list = new KeeperList(path, disk, owner, settings);
-    if (list.isDamaged)
-      report(`WARNING: the list ${path} is damaged. It is kept as ${await setAside(path)}`);
+    for (const damaged of list.damaged) report(`WARNING: the list ${damaged} is damaged`);
+    if (list.damaged.includes(path)) await setAside(path);
     return list;
   }
 

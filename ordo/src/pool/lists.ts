@@ -1,12 +1,12 @@
 /** The files that list a node's keepers (R5.4), and which of them may be its own (R5.5). */
 
 import { realpathSync } from "node:fs";
-import { dirname, join } from "node:path";
+import { basename, dirname, join } from "node:path";
 import { Hash, Key } from "../core/codec/block.js";
 import { bool, encode, fixedHex, struct, text, tryDecode, vec } from "../core/codec/scale.js";
 import type { Decoded } from "../core/codec/scale.js";
 import { hashOf } from "../core/crypto.js";
-import { ifIntact, namesIn, readNowIfPresent, replaceFile } from "../disk.js";
+import { ifIntact, isPresent, namesIn, readNowIfPresent, replaceFile } from "../disk.js";
 import { unlessForbidden, withChecksum } from "../disk.js";
 import type { Config } from "../node/config.js";
 import { hasJournal, STAMPS } from "./journal.js";
@@ -24,8 +24,16 @@ const Whole = struct({ ...FIRST_FIELDS, past: vec(Keeper), genesis: Hash, data: 
 export type List = Decoded<typeof Short> & Partial<Decoded<typeof Whole>>;
 const FORMAT = "ordo keepers 1";
 
-export function listPath({ mirror, data }: Pick<Config, "mirror" | "data">, genesis: Hash): string {
-  return join(mirror, "keepers", hashOf(Buffer.from(`${FORMAT} ${genesis} ${data}`)));
+/** A place, and an identity unless an earlier release wrote it. Machines may share a mirror. */
+const FILE_NAME = /^(0x[0-9a-f]{64})(?:-(0x[0-9a-f]{64}))?$/;
+
+export function listPath(
+  { mirror, data }: Pick<Config, "mirror" | "data">,
+  genesis: Hash,
+  identity: Key,
+): string {
+  const place = hashOf(Buffer.from(`${FORMAT} ${genesis} ${data}`));
+  return join(mirror, "keepers", `${place}-${identity}`);
 }
 
 /** Gives nothing if it is missing or damaged. A failed read is thrown. */
@@ -44,12 +52,18 @@ export function isCurrent({ stamp }: List, disk: Disk): boolean {
   return !!disk.read(Stamps, STAMPS)?.includes(stamp);
 }
 
-/** A list that a node may have had under another path. */
-export type FormerList = List & { path: string; isSurelyOwn: boolean };
+/** Whether its keepers may have what the data lacks. */
+export function isNewer(list: List, disk: Disk): boolean {
+  return list.keepers.length > 0 && !isCurrent(list, disk);
+}
+
+export type Owner = Pick<Required<List>, "name" | "genesis" | "data">;
+export type Found = List & { path: string; isSurelyOwn: boolean };
 
 /** Another node's folder may be on a disk that has failed, and that must not bar this node's start. */
 function stateOf(data: string, ownData: string): "gone" | "here" | "elsewhere" | "unreadable" {
   try {
+    if (data === ownData) return "here";
     if (!hasJournal(join(data, "accepted"))) return "gone";
     return realpathSync(data) === realpathSync(ownData) ? "here" : "elsewhere";
   } catch {
@@ -57,19 +71,41 @@ function stateOf(data: string, ownData: string): "gone" | "here" | "elsewhere" |
   }
 }
 
-export function formerLists(
-  ownPath: string,
-  node: Pick<Required<List>, "name" | "genesis" | "data">,
-): FormerList[] {
+/** The lists that a node may have had under another path or identity, and the damaged ones of its place. */
+export function formerLists(ownPath: string, node: Owner, disk: Disk) {
   const folder = dirname(ownPath);
-  return namesIn(folder).flatMap((file) => {
-    const path = join(folder, file);
-    const list =
-      /^0x[0-9a-f]{64}$/.test(file) && path !== ownPath && unlessForbidden(() => readList(path));
-    if (!list || list.genesis !== node.genesis) return [];
+  const [, ownPlace, ownIdentity] = FILE_NAME.exec(basename(ownPath)) ?? [];
+  const [lists, damaged] = [new Array<Found>(), new Array<string>()];
+  for (const file of namesIn(folder)) {
+    const [path, [, place, identity]] = [join(folder, file), FILE_NAME.exec(file) ?? []];
+    if (!place || path === ownPath) continue;
+    const isOfPlace = place === ownPlace;
+    const list = isOfPlace ? readList(path) : unlessForbidden(() => readList(path));
+    if (!list && isOfPlace && isPresent(path)) damaged.push(path);
+    if (!list || !(isOfPlace || list.genesis === node.genesis)) continue;
     const hasName = list.name === node.name;
-    const state = stateOf(list.data!, node.data);
-    const isSurelyOwn = state === "here" || (hasName && state === "gone");
-    return hasName || state !== "elsewhere" ? { ...list, path, isSurelyOwn } : [];
-  });
+    const state = stateOf(list.data ?? node.data, node.data);
+    const isNamedSo = identity ? identity === ownIdentity : hasName || isCurrent(list, disk);
+    const found = { ...list, path, isSurelyOwn: isNamedSo && ["here", "gone"].includes(state) };
+    // At the first start after an upgrade, this one shows that nothing is missing.
+    if (isOfPlace && !identity && isCurrent(list, disk)) return { lists: [found], damaged: [] };
+    if (hasName || state !== "elsewhere") lists.push(found);
+  }
+  return { lists, damaged };
+}
+
+/** A list of this place by which a start would wait for keepers, if there is one. */
+export function newerList(
+  ownPath: string,
+  node: Omit<Owner, "name">,
+  disk: Disk,
+): string | undefined {
+  const own = readList(ownPath);
+  if (own && isCurrent(own, disk)) return undefined;
+  const lists = [
+    ...(own ? [{ ...own, path: ownPath }] : []),
+    ...formerLists(ownPath, { ...node, name: "" }, disk).lists,
+  ];
+  return lists.find(({ data = node.data, ...list }) => data === node.data && isNewer(list, disk))
+    ?.path;
 }

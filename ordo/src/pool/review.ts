@@ -28,7 +28,7 @@ export const isForLackOfFunds = (reason: string) => reason === "account" || reas
 const isSound = (answer: Validation | { refused: string }) =>
   !("refused" in answer) || isForLackOfFunds(answer.refused);
 
-function lastBlockOf({ facts, endsBy = NEVER }: Kept): number {
+export function lastBlockOf({ facts, endsBy = NEVER }: Kept): number {
   return facts && facts.lastBlock !== NEVER ? facts.lastBlock : endsBy;
 }
 
@@ -235,7 +235,7 @@ export class Review {
     if (this.isDue) this.pass ??= inSlices(this.reviewing(), SHARES.pool, "accepted");
   }
 
-  private get hasEnded(): boolean {
+  get hasEnded(): boolean {
     return this.isStopped || this.node.consensus.diverged;
   }
 
