@@ -75,7 +75,7 @@ function stateOf(data: string, ownData: string): "gone" | "here" | "elsewhere" |
 export function formerLists(ownPath: string, node: Owner, disk: Disk) {
   const folder = dirname(ownPath);
   const [, ownPlace, ownIdentity] = FILE_NAME.exec(basename(ownPath)) ?? [];
-  const [lists, damaged] = [new Array<Found>(), new Array<string>()];
+  const [lists, ofPlace, damaged] = [new Array<Found>(), new Array<Found>(), new Array<string>()];
   for (const file of namesIn(folder)) {
     const [path, [, place, identity]] = [join(folder, file), FILE_NAME.exec(file) ?? []];
     if (!place || path === ownPath) continue;
@@ -87,11 +87,12 @@ export function formerLists(ownPath: string, node: Owner, disk: Disk) {
     const state = stateOf(list.data ?? node.data, node.data);
     const isNamedSo = identity ? identity === ownIdentity : hasName || isCurrent(list, disk);
     const found = { ...list, path, isSurelyOwn: isNamedSo && ["here", "gone"].includes(state) };
-    // At the first start after an upgrade, this one shows that nothing is missing.
-    if (isOfPlace && !identity && isCurrent(list, disk)) return { lists: [found], damaged: [] };
+    if (isOfPlace) ofPlace.push(found);
     if (hasName || state !== "elsewhere") lists.push(found);
   }
-  return { lists, damaged };
+  // It has then only been upgraded, or given a new identity.
+  const isIntact = !isPresent(ownPath) && ofPlace.some((list) => isCurrent(list, disk));
+  return { lists: isIntact ? ofPlace : lists, damaged };
 }
 
 /** A list of this place by which a start would wait for keepers, if there is one. */
