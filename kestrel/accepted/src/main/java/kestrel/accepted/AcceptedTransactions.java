@@ -1,6 +1,7 @@
 package kestrel.accepted;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import kestrel.accepted.SavedTransaction.SenderNonce;
@@ -149,6 +150,11 @@ public final class AcceptedTransactions {
             return some;
           });
     }
+  }
+
+  /** N15.5: what is kept for none of these becomes this node's own. */
+  public void adoptAllBut(Set<CopyName> present) {
+    pool.runLocked(() -> new Adoption(records, pool.head()).ofAllBut(present));
   }
 
   /** All that a restart must not lose, oldest first. */

@@ -1,5 +1,6 @@
 package kestrel.accepted;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
+import kestrel.protocol.wire.KeptPage;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.ToyChain;
@@ -198,6 +200,46 @@ class KeptTest extends RecordsFixture {
         .extracting(SavedTransaction::transaction)
         .containsExactly(first);
     assertThat(pool.offered(PLACES, Set.of())).containsOnlyKeys(replacement);
+  }
+
+  @Test
+  void onlyALeaderWhoseNodesHaveAllGoneIsAdoptedAndItKeepsItsName() {
+    CopyName gone = new CopyName(7, 1);
+    CopyName present = new CopyName(7, 2);
+    accepted.acceptCopy(replacement, "node", gone);
+    accepted.acceptCopy(first, "node", gone);
+    accepted.acceptCopy(second, "node", gone);
+    accepted.acceptCopy(second, "other", present);
+
+    accepted.adoptAllBut(Set.of(present));
+
+    assertThat(accepted.keptFor(CopyName.SELF))
+        .extracting(SavedTransaction::transaction)
+        .containsExactly(replacement);
+    assertThat(accepted.keptFor(gone)).hasSize(3);
+  }
+
+  @Test
+  void onlyAPageOfThoseThatNeverExpireIsAdopted() {
+    int length = KeptPage.PAGE_BYTES / 4;
+    List<CopyName> gone = List.of(new CopyName(7, 1));
+    accepted.restore(
+        IntStream.range(0, 6)
+            .mapToObj(nonce ->
+                new SavedTransaction(
+                    sentBy(1, nonce, 0, length),
+                    new SavedTransaction.SenderNonce(ToyChain.account(1), nonce),
+                    nonce == 5 ? 100 : Validity.Valid.NO_EXPIRY,
+                    0,
+                    gone))
+            .toList());
+
+    accepted.adoptAllBut(Set.of());
+    accepted.adoptAllBut(Set.of());
+
+    assertThat(accepted.keptFor(CopyName.SELF))
+        .extracting(each -> requireNonNull(each.senderNonce()).nonce())
+        .containsExactly(0L, 1L, 2L, 3L, 5L);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
 import kestrel.execution.host.ProgramCache;
@@ -20,6 +21,7 @@ import kestrel.node.loop.NodeThread;
 import kestrel.node.pool.AcceptedFile;
 import kestrel.node.pool.ExportedNames;
 import kestrel.protocol.block.Transaction;
+import kestrel.protocol.wire.CopyName;
 import kestrel.protocol.wire.GetKeptOf;
 import kestrel.protocol.wire.KeepFor;
 import kestrel.protocol.wire.KeptOf;
@@ -97,6 +99,33 @@ class LostDiskNonceTest {
     assertThat(nextNonce()).isEqualTo(3);
     accept(3);
     assertThat(node.rpc().call(NEXT_NONCE, Hex.encode(SENDER)).asLong()).isEqualTo(5);
+  }
+
+  @Test
+  void aKeeperAdoptsThePaymentOfAMachineThatIsGoneSoItOutlivesTheKeeperToo() {
+    accept(1);
+    node.kill();
+    network.runSlots(12);
+    keeper.kill();
+    validator.kill();
+    restart(validator);
+
+    assertThat(validator.accepted().toSave())
+        .extracting(SavedTransaction::transaction)
+        .containsExactly(payment(1));
+  }
+
+  @Test
+  void butNotThatOfANodeThatIsThereOrSoonBack() {
+    accept(1);
+    network.runSlots(12);
+    node.kill();
+    network.runSlots(2);
+    restart(node);
+    network.runSlots(12);
+
+    assertThat(keeper.accepted().toSave()).hasSize(1);
+    assertThat(keeper.accepted().keptFor(CopyName.SELF)).isEmpty();
   }
 
   @Test

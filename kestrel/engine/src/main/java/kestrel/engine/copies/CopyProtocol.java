@@ -28,6 +28,7 @@ public final class CopyProtocol {
   private final Recall recall;
   private final KeeperInquiries inquiries;
   private final CopyKeeper keeper;
+  private final PresentNames names;
   private final CopyPages pages;
   private final NonceQuestions questions;
   private final NonceAnswers answers;
@@ -41,6 +42,7 @@ public final class CopyProtocol {
     this.recall = new Recall(context, roster, requests);
     this.inquiries = new KeeperInquiries(context, roster, candidates, requests);
     this.keeper = new CopyKeeper(context);
+    this.names = new PresentNames(context);
     this.pages = new CopyPages(context, beacon);
     this.questions = new NonceQuestions(context, candidates, requests.patienceMillis());
     this.answers = new NonceAnswers(context, beacon);
@@ -71,7 +73,10 @@ public final class CopyProtocol {
         candidates.prefer(known.keepers());
         inquiries.begin(known.keepers(), known.maxRecallBytes());
       }
-      case Event.CopiesRestored _ -> seeker.restored();
+      case Event.CopiesRestored _ -> {
+        seeker.restored();
+        names.restored();
+      }
       case Event.CopiesNeeded change -> seeker.update(change);
       case Event.CopiesJudged judged -> keeper.judged(judged);
       case Event.CopiesSaved saved -> keeper.saved(saved);
@@ -84,10 +89,10 @@ public final class CopyProtocol {
   public void receive(Peer peer, CopyMessage message) {
     switch (message) {
       case KeepFor(CopyName name, List<Transaction> all) ->
-          keeper.receive(peer, foreign(name), all);
+          keeper.receive(peer, heard(peer, name), all);
       case Kept kept -> seeker.receive(peer, kept);
       case GetKept(CopyName name, var from) ->
-          pages.receive(peer, new GetKept(foreign(name), from));
+          pages.receive(peer, new GetKept(heard(peer, name), from));
       case KeptPage page -> take(peer, page);
       case GetKeptOf request -> answers.receive(peer, request);
       case KeptOf kept -> questions.receive(peer, kept);
@@ -115,6 +120,7 @@ public final class CopyProtocol {
     seeker.forget(peer);
     candidates.forget(peer);
     keeper.forget(peer);
+    names.forget(peer);
     pages.forget(peer);
     requests.forget(peer);
     questions.forget(peer);
@@ -126,12 +132,15 @@ public final class CopyProtocol {
     seeker.advance();
     reliance.advance();
     keeper.advance();
+    names.advance();
     pages.advance();
     questions.advance();
   }
 
-  /** A peer could otherwise make its transactions this node's own. */
-  private static CopyName foreign(CopyName name) {
-    return name.equals(CopyName.SELF) ? CopyName.NOBODY : name;
+  private CopyName heard(Peer peer, CopyName name) {
+    // A peer could otherwise make its transactions this node's own.
+    CopyName foreign = name.equals(CopyName.SELF) ? CopyName.NOBODY : name;
+    names.heard(peer, foreign);
+    return foreign;
   }
 }

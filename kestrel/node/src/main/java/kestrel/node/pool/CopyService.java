@@ -108,6 +108,7 @@ public final class CopyService implements Copies {
   public void carryOut(Effect.ForCopies effect) {
     switch (effect) {
       case Effect.KeepCopies keep -> transactions.keep(keep);
+      case Effect.AdoptCopies adoption -> transactions.adopt(adoption);
       case Effect.MakePage make -> threads.executor(NodeThread.ADMIT).execute(() -> page(make));
       case Effect.NoteKeepers note ->
           note(note.keepers())

@@ -205,6 +205,14 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     return saved;
   }
 
+  /** N15.5. */
+  public void adopt(Effect.AdoptCopies adoption) {
+    admitting.execute(() -> {
+      accepted.adoptAllBut(adoption.present());
+      saveChanges();
+    });
+  }
+
   public TransactionPool pool() {
     return pool;
   }
