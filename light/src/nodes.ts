@@ -1,6 +1,7 @@
 // Several nodes of one chain, of which one is asked for as long as it answers.
 
 import { demand } from "./bytes.js";
+import { Pace } from "./pace.js";
 import {
   HttpWire,
   NodeError,
@@ -36,6 +37,7 @@ const [FIRST_PAUSE_MILLIS, LAST_PAUSE_MILLIS] = [50, 2000];
 const LASTING = [1010, 1014, 4007, -32600, -32602];
 /** Another node may have that history, method or chain, but this one will not. */
 const LACKING = [4002, -32601, -32603, WRONG_CHAIN];
+const TOO_MANY_CALLS = -32005;
 
 interface Connection {
   wire: Wire;
@@ -45,6 +47,8 @@ interface Connection {
 
 export class Nodes {
   private readonly connections = new Map<string, Connection>();
+  private readonly paces: Pace[];
+  private attempts = 0;
   private current = 0;
   private isClosed = false;
 
@@ -57,6 +61,7 @@ export class Nodes {
       demand(WebSocket || url.startsWith("http"), `${url} needs the option WebSocket`);
     }
     this.options = { ...options, nodes: [...new Set(nodes)], WebSocket };
+    this.paces = this.options.nodes.map(() => new Pace());
     // So that the first payment need not wait for a handshake.
     this.connectionTo(nodes[0]);
   }
@@ -65,13 +70,14 @@ export class Nodes {
   async attempt<T>(work: (send: Send) => Promise<T>, signal?: AbortSignal): Promise<T> {
     const { nodes, onTrouble } = this.options;
     const lacking = new Map<number, NodeError>();
+    const age = this.attempts++;
     let index = this.current;
     for (let tries = 1, pause = FIRST_PAUSE_MILLIS; ; tries++) {
       signal?.throwIfAborted();
       demand(!this.isClosed, "the client is closed");
       let millis = 0;
       try {
-        const send: Send = (...requests) => this.send(nodes[index], requests);
+        const send: Send = (...requests) => this.sendInTurn(index, age, requests, signal);
         const answer = await unlessAborted(work(send), signal);
         this.current = index;
         return answer;
@@ -100,15 +106,27 @@ export class Nodes {
   /** Asks each node but the present one once, and gives the answers that come. */
   async askOthers(request: Request, signal?: AbortSignal): Promise<any[]> {
     const { nodes, onTrouble } = this.options;
-    const asked = nodes
-      .filter((_, index) => index !== this.current)
-      .map((url) =>
-        this.send(url, [request]).then(
+    const age = this.attempts++;
+    const asked = [...nodes.keys()]
+      .filter((index) => index !== this.current)
+      .map((index) =>
+        this.sendInTurn(index, age, [request], signal).then(
           (answer) => [answer],
-          (error) => (onTrouble?.(url, error), []),
+          (error) => (onTrouble?.(nodes[index], error), []),
         ),
       );
     return (await unlessAborted(Promise.all(asked), signal)).flat();
+  }
+
+  private async sendInTurn(index: number, age: number, requests: Request[], signal?: AbortSignal) {
+    const slowDown = await this.paces[index].turn(age);
+    signal?.throwIfAborted();
+    try {
+      return await this.send(this.options.nodes[index], requests);
+    } catch (error) {
+      if (error instanceof NodeError && error.code === TOO_MANY_CALLS) slowDown();
+      throw error;
+    }
   }
 
   /** A connection that only refuses is ended, since a balancer may lead the next one elsewhere. */
@@ -145,6 +163,7 @@ export class Nodes {
 
   close(): void {
     this.isClosed = true;
+    this.paces.forEach((pace) => pace.close());
     this.connections.forEach(({ wire }) => wire.close());
   }
 }

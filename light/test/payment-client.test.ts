@@ -158,6 +158,36 @@ test("a rival that only a lagging node still holds does not hide the receipt", a
   await assert.rejects(client.pay("0x01"), { code: 1014 });
 });
 
+test("calls that a rate limit has refused go again one by one, the oldest first", async (t) => {
+  const [refused, served] = [new Set<number>(), [] as number[]];
+  const calls = Array.from({ length: 100 }, (_, index) => index);
+  class LimitedSocket extends EventTarget {
+    constructor() {
+      super();
+      setImmediate(() => this.dispatchEvent(new Event("open")));
+    }
+    send(text: string) {
+      const { id, method, params } = JSON.parse(text);
+      let reply: object = { result: GENESIS };
+      if (method !== "chain_getBlockHash") {
+        const call = Number(params[0]);
+        if (refused.has(call)) served.push(call);
+        else reply = (refused.add(call), refusal(-32005));
+      }
+      this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify({ id, ...reply }) }));
+    }
+    close() {}
+  }
+  const client = clientAt(t, ["ws://127.0.0.1:1"], LimitedSocket);
+  await Promise.all(calls.map((call) => client.nextNonce(String(call))));
+  // The first few may go before the rest have come back.
+  const later = served.slice(50);
+  assert.deepEqual(
+    later,
+    later.toSorted((a, b) => a - b),
+  );
+});
+
 test("a gateway's own error is no verdict on a payment", async (t) => {
   const replies = [refusal(-32000), RECEIPT];
   assert.deepEqual(await (await clientOf(t, () => replies.shift())).pay("0x00"), RECEIPT.result);
