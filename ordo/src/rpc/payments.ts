@@ -70,7 +70,7 @@ const MAX_FORESEEN_BYTES = 2048;
 export function foresee(node: Node, attempt: Attempt, request: Buffer): void {
   if (!hasThreads() || request.length > MAX_FORESEEN_BYTES || !node.consensus.answersClients)
     return;
-  if (node.door?.isHeld(attempt.connection.origin)) return;
+  if (node.door?.hasRefused(attempt.connection.origin)) return;
   const param = SUBMISSION.exec(request.toString())?.[1];
   const transaction = param && tryDecode(Transaction, asBytes(param));
   if (!transaction) return;
@@ -99,7 +99,7 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
     throw new RpcError(taken.why, taken.reason);
   }
   const { hash, isNew } = taken;
-  if (isNew) door?.noteTaken(accepted.table.byHash.get(hash)!, origin);
+  if (isNew) door?.noteTaken(accepted.table.byHash.get(hash)!, transaction, origin);
   if (submitted.has(hash)) throw new RpcError("repeated", REPEATED);
   submitted.add(hash);
   const confirmed = seeking.confirm(hash, origin).then((isSafe) => {
