@@ -7,7 +7,7 @@ import { programOf } from "./genesis.js";
 import { LIBRARIES, type Library } from "./libraries.js";
 import { Network, type Node, OTHER_PRESET } from "./network.js";
 import { AMOUNT, connect, FEES, QUOTE_BLOCKS, sendUntilFinal } from "./payments.js";
-import { type Hex, program } from "./repository.js";
+import { CURRENT_VERSION, type Hex, program } from "./repository.js";
 import { sizeOf } from "./scale.js";
 import { eventually } from "./shell.js";
 import { type Sidecar, startSidecar } from "./sidecar.js";
@@ -150,7 +150,7 @@ test("client libraries, through Kestrel", { timeout: 600_000, concurrency: true 
     const at = (await api.rpc.chain.getHeader()).number.toNumber() + NOTICE;
     const { dispatchError } = await sendUntilFinal(
       councillor,
-      api.tx.upgrade.schedule(program(2), at),
+      api.tx.upgrade.schedule(program(CURRENT_VERSION), at),
     );
     assert.equal(dispatchError, undefined);
     const firstBirth = await node.finalizedHash(at + QUOTE_BLOCKS * (OTHER_PRESET.pace ?? 1));

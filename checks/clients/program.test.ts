@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { CODE, makeGenesis, PRESET, programOf } from "./genesis.js";
 import { Random } from "./random.js";
-import { CLIENTS, type Hex, program, type State } from "./repository.js";
+import { CLIENTS, CURRENT_VERSION, type Hex, program, type State } from "./repository.js";
 import { bytes, join, slice, u32, u64, u8, vec } from "./scale.js";
 import * as smoldot from "./smoldot.js";
 import { elections, presence } from "./stake.js";
@@ -109,7 +109,9 @@ for (const client of CLIENTS) {
           presence(genesis.hash, author, { number: number - 1, hash: hashes[number - 1] }),
         );
       if (number === 2)
-        transactions.push(wallet.sign(author, tx.upgrade.schedule(program(2), UPGRADE_AT)));
+        transactions.push(
+          wallet.sign(author, tx.upgrade.schedule(program(CURRENT_VERSION), UPGRADE_AT)),
+        );
 
       const parent = hashes[number - 1];
       const built = await target.build(parent, 2 * number, transactions);
@@ -119,7 +121,7 @@ for (const client of CLIENTS) {
       built.receipts.forEach(({ outcome }) => outcomes.add(outcome));
       hashes.push(built.hash);
     }
-    assert.equal(replay.state.get(CODE), program(2));
+    assert.equal(replay.state.get(CODE), program(CURRENT_VERSION));
     assert.equal(outcomes.size, 3, "some calls succeed, some fail and some abort");
   });
 }

@@ -6,7 +6,7 @@ import type { Hex } from "./repository.js";
 const LEAST_METADATA = "0x6d6574610e040000000400000000040000";
 
 /** Above those of the shipped programs, so that they take it as an upgrade. */
-const SPEC_VERSION = 100;
+export const SPEC_VERSION = 100;
 
 /** Of a block's number in an entry's input (spec X1). */
 const NUMBER_OFFSET = 64;
@@ -20,7 +20,7 @@ export function abortingAfter(number: number): string {
 }
 
 /** A valid program whose `end` returns no set, and whose `begin` is given. The rest abort. */
-export async function programWith(begin: string): Promise<Hex> {
+export async function programWith(begin: string, specVersion = SPEC_VERSION): Promise<Hex> {
   const bodies = { begin, end: "(i64.const 0x100000000)" } as Record<string, string>;
   const entries = ["begin", "admit", "dispatch", "end", "validate", "nonce"].map(
     (name) =>
@@ -31,7 +31,7 @@ export async function programWith(begin: string): Promise<Hex> {
     (global (export "__heap_base") i32 (i32.const 8192))
     ${entries.join(" ")})`;
   const { buffer } = (await assembler()).parseWat("aborting.wat", text).toBinary({});
-  const version = u8aConcat([0, 0, 1, 0, 0, 0, SPEC_VERSION], new Uint8Array(13));
+  const version = u8aConcat([0, 0, 1, 0, 0, 0, specVersion], new Uint8Array(13));
   return u8aToHex(
     u8aConcat(
       buffer,

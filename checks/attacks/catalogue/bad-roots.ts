@@ -3,7 +3,8 @@
 // No quorum is without the target's keys. More connections prove the member's key, so that the target
 // takes itself to be central, and its honest peer stops pushing its votes for it (spec N13.1).
 //
-// Must hold: finality goes on, and every accepted payment is finalized (spec N17).
+// Must hold: finality goes on, every accepted payment is finalized, and the target stops relying on
+// the root (spec N17).
 
 import type { Attack, Scene } from "../harness/scene.js";
 import { waitFor } from "../harness/time.js";
@@ -54,12 +55,12 @@ export const badRoots: Attack = {
 
       isHonest = false;
       const before = await finalized(scene);
-      const hasGoneOn = async () => (await finalized(scene)) >= before + BLOCKS;
-      await waitFor(PATIENCE_SLOTS * clock.slotMillis, hasGoneOn);
+      const hasRecovered = async () => !theirs.isFed && (await finalized(scene)) >= before + BLOCKS;
+      await waitFor(PATIENCE_SLOTS * clock.slotMillis, hasRecovered);
       const blocks = (await finalized(scene)) - before;
       scene.mustHold(blocks >= BLOCKS, `finalized ${blocks} blocks in ${PATIENCE_SLOTS} slots`);
-      const end = isReliedOn() ? "still is" : "is no longer";
-      return `was relied on, swallowed ${swallowed} messages of votes while ${blocks} blocks were finalized, and ${end}`;
+      scene.mustHold(!theirs.isFed, "still relies on a root that passes on nothing");
+      return `was relied on, and then swallowed ${swallowed} messages of votes while ${blocks} blocks were finalized`;
     } finally {
       clearInterval(beating);
     }

@@ -1,7 +1,7 @@
 // A member says that it is able to author its slot, and makes no block. Meanwhile it sends as many
 // other words as the target will read: the opposite one, and ones for slots that are not near.
 //
-// Must hold: the slot's block comes from a backup, within the slot (spec B8.1).
+// Must hold: the slot's block comes from a backup, one width late (spec B8.1).
 
 import type { Attack, Scene } from "../harness/scene.js";
 import { sleepUntil, slotStart } from "../harness/time.js";
@@ -13,6 +13,7 @@ const FLOOD_MESSAGES = 2000;
 export const emptyWord: Attack = {
   name: "empty-word",
   summary: "A member says that it is able to author, floods with words, and makes no block",
+  leastSlotMillis: 3000,
   async run(scene: Scene) {
     const { clock, genesis, spareKey } = scene.network;
     const slot = scene.network.nextSpareSlot();
@@ -38,7 +39,7 @@ export const emptyWord: Attack = {
 
     // The key never votes, so only its word can have made the backup wait.
     scene.mustHappen(lateMillis >= widthMillis, "the member's word did not reach the backup");
-    scene.mustHold(lateMillis < clock.slotMillis, `had the slot's block ${lateMillis} ms late`);
+    scene.mustHold(lateMillis < 2 * widthMillis, `had the slot's block ${lateMillis} ms late`);
     return `the backup's block came ${lateMillis} ms into the slot`;
   },
 };

@@ -14,7 +14,11 @@ export function layoutOf(attack: Attack) {
 function canShareNetwork(earlier: AnyAttack[], next: AnyAttack): boolean {
   const last = earlier.at(-1);
   if (!last || earlier.includes(next) || "build" in last || "build" in next) return false;
-  return Boolean(last.elections) === Boolean(next.elections) && layoutOf(last) === layoutOf(next);
+  return (
+    Boolean(last.elections) === Boolean(next.elections) &&
+    layoutOf(last) === layoutOf(next) &&
+    last.leastSlotMillis === next.leastSlotMillis
+  );
 }
 
 /** The attacks in their order, cut wherever their short forms need another network. */

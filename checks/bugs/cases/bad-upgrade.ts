@@ -3,9 +3,9 @@
 
 import assert from "node:assert/strict";
 import { appendFileSync } from "node:fs";
-import { CODE, programOf } from "../../clients/genesis.js";
-import { CLIENTS, program, ROOT } from "../../clients/repository.js";
-import { abortingAfter, programWith } from "../../clients/small-program.js";
+import { CODE } from "../../clients/genesis.js";
+import { CLIENTS, ROOT } from "../../clients/repository.js";
+import { abortingAfter, programWith, SPEC_VERSION } from "../../clients/small-program.js";
 import { type Person, soleCouncillor, tx, Wallet } from "../../clients/wallet.js";
 import type { Case } from "../harness/case.js";
 import type { Node } from "../harness/node.js";
@@ -13,6 +13,7 @@ import { Site } from "../harness/site.js";
 import { staged, within } from "../harness/staging.js";
 
 const NOTICE = 8;
+const FAR_BLOCK = 1_000_000;
 const SECONDS_TO_RECOVER = 60;
 
 async function versionOf(node: Node): Promise<number | undefined> {
@@ -27,7 +28,7 @@ export const substitute: Case = {
     let councillor!: Person;
     const site = await Site.open({
       validators: 2,
-      state: (_, payers) => [programOf(1), soleCouncillor((councillor = payers[0]))],
+      state: (_, payers) => [soleCouncillor((councillor = payers[0]))],
     });
     const first = site.add("kestrel", { keys: [site.keys[0]] }).start();
     const second = site.add("ordo", { keys: [site.keys[1]], peers: [first] }).start();
@@ -48,7 +49,7 @@ export const substitute: Case = {
     const block = (await late.status()).progress.finalized.hash;
     const replaces = await late.ask("state_getStorageHash", CODE, block);
 
-    const code = `${ROOT}runtime/build/tessera-v1.wasm`;
+    const code = `${ROOT}runtime/build/tessera-test.wasm`;
     const restart = async (node: Node) => {
       await node.stop("SIGTERM");
       const entry = `[[substitutes]]\nfrom = ${last}\nreplaces = "${replaces}"\ncode = "${code}"\n`;
@@ -65,8 +66,10 @@ export const substitute: Case = {
     await restart(late);
     assert.ok(await goesOn(late), "that node did not go on once it had it");
 
-    await schedule(program(2), (await first.finalized()) + NOTICE);
-    const hasUpgraded = async () => (await versionOf(late)) === 2;
+    // The halted program is still the stored one, and no later one may take a lower number.
+    const next = await programWith(abortingAfter(FAR_BLOCK), SPEC_VERSION + 1);
+    await schedule(next, (await first.finalized()) + NOTICE);
+    const hasUpgraded = async () => (await versionOf(late)) === SPEC_VERSION + 1;
     assert.ok(await within(SECONDS_TO_RECOVER, hasUpgraded), "the council could not upgrade");
   },
 };

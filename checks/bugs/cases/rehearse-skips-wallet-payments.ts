@@ -3,17 +3,18 @@
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { ApiPromise, WsProvider } from "@polkadot/api";
-import { programOf } from "../../clients/genesis.js";
 import { sendUntilFinal } from "../../clients/payments.js";
-import { launcher, program } from "../../clients/repository.js";
+import { CURRENT_VERSION, launcher, program } from "../../clients/repository.js";
 import { person } from "../../clients/wallet.js";
 import { unhex } from "../../history/scale.js";
 import type { Case } from "../harness/case.js";
 import { Site } from "../harness/site.js";
 
-/** Version 2, with `dispatch` bound to a query that aborts on its input. */
+const NEXT = program(CURRENT_VERSION + 1);
+
+/** The next version, with `dispatch` bound to a query that aborts on its input. */
 function abortingEachDispatch(): Buffer {
-  const code = Buffer.from(unhex(program(2)));
+  const code = Buffer.from(unhex(NEXT));
   const functionOf = (name: string) =>
     code.indexOf(`${String.fromCharCode(name.length)}${name}\0`) + name.length + 2;
   const query = functionOf("TransactionPaymentApi_query_info");
@@ -21,9 +22,9 @@ function abortingEachDispatch(): Buffer {
   return code;
 }
 
-/** Version 2, whose metadata of this format claims one type too many. */
+/** The next version, whose metadata of this format claims one type too many. */
 function withBrokenMetadata(format: number): Buffer {
-  const code = Buffer.from(unhex(program(2)));
+  const code = Buffer.from(unhex(NEXT));
   code[code.indexOf(`meta${String.fromCharCode(format)}`, code.indexOf("runtime_version")) + 5] +=
     4;
   return code;
@@ -34,7 +35,7 @@ export const rehearsal: Case = {
   title: "a rehearsal passes only a program under which a wallet's payment went through",
   clients: ["kestrel"],
   async play(client) {
-    const site = await Site.open({ slotMillis: 2000, state: () => [programOf(1)] });
+    const site = await Site.open({ slotMillis: 2000 });
     const node = site.add(client, { keys: site.keys }).start();
     const rehearse = (code: Uint8Array, ...flags: string[]) => {
       const file = `${node.home}/next.wasm`;
@@ -52,7 +53,7 @@ export const rehearsal: Case = {
       );
     };
     await node.reach(2);
-    await assert.rejects(rehearse(unhex(program(2))), { code: 1, stdout: /no payment went/ });
+    await assert.rejects(rehearse(unhex(NEXT)), { code: 1, stdout: /no payment went/ });
 
     const provider = new WsProvider(node.url.replace("http", "ws"));
     const api = await ApiPromise.create({ provider, noInitWarn: true });
@@ -62,10 +63,13 @@ export const rehearsal: Case = {
     );
 
     await assert.rejects(rehearse(abortingEachDispatch()), { code: 1, stdout: /now aborts/ });
-    assert.doesNotMatch(await rehearse(unhex(program(2))), /left out/);
-    await assert.rejects(rehearse(unhex(program(1))), { code: 1, stderr: /is already 1/ });
-    assert.match(await rehearse(unhex(program(1)), "--substitute"), /Passed/);
-    const text = Buffer.from(unhex(program(2))).toString("latin1");
+    assert.doesNotMatch(await rehearse(unhex(NEXT)), /left out/);
+    await assert.rejects(rehearse(unhex(program(CURRENT_VERSION))), {
+      code: 1,
+      stderr: new RegExp(`is already ${CURRENT_VERSION}`),
+    });
+    assert.match(await rehearse(unhex(program(CURRENT_VERSION)), "--substitute"), /Passed/);
+    const text = Buffer.from(unhex(NEXT)).toString("latin1");
     const unnamed = Buffer.from(text.replaceAll("tessera_metadata", "tessera_anything"), "latin1");
     await assert.rejects(rehearse(unnamed), { code: 1, stderr: /no section tessera_metadata/ });
     for (const format of [14, 15]) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import kestrel.engine.api.Event;
 import kestrel.engine.api.NetworkSettings;
 import kestrel.protocol.block.RankedTransaction;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.Address;
 import kestrel.protocol.wire.Feature;
@@ -131,6 +132,27 @@ class LeafTest {
     assertThat(toldTo(parent).takes()).isEqualTo(Portion.ALL);
     assertThat(toldTo(other).isFed()).isFalse();
     assertThat(wantedOf(other).members()).isNotEqualTo(MemberMask.NOBODY);
+  }
+
+  @Test
+  void aParentThatTalksAndPassesOnNothingIsNotReliedOnThoughNoSampleCounts() {
+    PeerId voter = story.member(1);
+    PeerId parent = beFed(voter);
+
+    for (int round = 2; round <= 3; round++) {
+      Position position = new Position(story.firstRound.setId(), round);
+      story.hear(voter, story.prevotesAt(position, 0, 1, 2));
+      story.verify();
+      story.hear(parent, hub(Portion.ALL));
+      story.pass(400);
+      story.hear(voter, story.votes(VoteKind.PRECOMMIT, position, 0, 1, 2));
+      story.verify();
+      story.hear(parent, hub(Portion.ALL));
+      story.pass(100);
+    }
+
+    assertThat(story.engine.consensus().position().round()).isEqualTo(4);
+    assertThat(toldTo(parent).isFed()).isFalse();
   }
 
   @Test

@@ -28,6 +28,7 @@ final class ParentJudge {
   private static final int SILENT_BEATS = 6;
 
   private static final int LEAST_LATE_VOTES = 3;
+  private static final int MOST_BARE_ROUNDS = 2;
   private static final int LEAST_FETCHED_TRANSACTIONS = 16;
 
   private record Sample(Ballot ballot, int member, long dueMillis) {}
@@ -62,6 +63,9 @@ final class ParentJudge {
   private Position position = Position.ZERO;
   private long countedMillis;
 
+  /** The rounds that have ended since a parent last sent a vote. */
+  private int bareRounds;
+
   /** When the mesh last ran beside the trees, and so may have been first by chance. */
   private long unfedMillis;
 
@@ -74,6 +78,11 @@ final class ParentJudge {
 
   void sample(Peer peer, Votes message) {
     Ballot ballot = message.ballot();
+    if (peer.tree.isParent()
+        && !message.signatures().isEmpty()
+        && !position.isAfter(ballot.position())) {
+      bareRounds = 0;
+    }
     if (conducts.isEmpty()
         || ballot.kind() != VoteKind.PREVOTE
         || position.isAfter(ballot.position())
@@ -101,6 +110,10 @@ final class ParentJudge {
     if (hasRoundEnded) {
       position = context.consensus.position();
       sampled.clear();
+      // A node with few peers may have shown its parents every sample, and so has none to judge by.
+      if (++bareRounds > MOST_BARE_ROUNDS) {
+        conducts.values().forEach(conduct -> conduct.wasTimely = false);
+      }
     }
     for (Peer parent : all) {
       Conduct conduct = conducts.get(parent);
