@@ -51,6 +51,7 @@ final class Session {
 
   private final Set<Hash> accepted = newMemory();
   private final AtomicLong ids = new AtomicLong();
+  private final HangUp hangUp = new HangUp();
   private volatile boolean closed;
 
   /**
@@ -111,12 +112,18 @@ final class Session {
 
   void close() {
     closed = true;
+    hangUp.happen();
     stopsById.keySet().forEach(this::unsubscribe);
   }
 
   Methods.@Nullable Group groupOf(JsonNode request) {
     JsonNode name = request.path("method");
     return name.isString() ? service.methods().groupOf(name.stringValue()) : null;
+  }
+
+  /** Only submissions come in groups. */
+  boolean isSubmission(JsonNode request) {
+    return groupOf(request) != null;
   }
 
   /** For calls of this session that follow each other, and whose methods have this group. */
@@ -178,7 +185,7 @@ final class Session {
         request,
         name,
         method,
-        new Arguments(params, address, exchange.accepted, exchange.behindMillis),
+        new Arguments(params, address, exchange.accepted, exchange.behindMillis, hangUp),
         method instanceof Methods.Subscribe subscribe ? reserve(subscribe) : null);
   }
 
@@ -196,7 +203,8 @@ final class Session {
     JsonNode id = idOf(call.request());
     try {
       Outgoing answer = envelope(id, "result", resultOf(call, exchange));
-      if (answer.length() > service.limits().answerBytes()) {
+      // A submission has had its effect, and one transaction's events bound its answer.
+      if (answer.length() > service.limits().answerBytes() && !isSubmission(call.request())) {
         throw refuse(
             Refusal.ANSWER_SIZE,
             "the answer would pass " + service.limits().answerBytes() + " bytes");
@@ -224,7 +232,9 @@ final class Session {
             cause instanceof RuntimeException e
                 ? e
                 : new LocalFault(method + " failed: " + cause, cause));
-    return RpcError.internal(String.valueOf(cause.getMessage()));
+    return cause instanceof LocalFault
+        ? RpcError.localFault()
+        : RpcError.internal(String.valueOf(cause.getMessage()));
   }
 
   private @Nullable Object resultOf(AdmittedCall.Passed call, Exchange exchange) {
@@ -309,8 +319,12 @@ final class Session {
   }
 
   RpcError refuse(Refusal refusal, String why) {
+    return refuse(refusal, RpcError.invalidRequest(why));
+  }
+
+  RpcError refuse(Refusal refusal, RpcError error) {
     service.count(refusal);
-    return RpcError.invalidRequest(why);
+    return error;
   }
 
   private RpcError noRoom(String why) {
