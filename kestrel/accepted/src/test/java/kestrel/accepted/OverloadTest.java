@@ -1,5 +1,6 @@
 package kestrel.accepted;
 
+import static java.util.Objects.requireNonNull;
 import static kestrel.txpool.ToyChain.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -139,7 +140,8 @@ class OverloadTest extends RecordsFixture {
       node.pool().finalized(block.header());
     }
     for (Transaction each : block.body().transactions()) {
-      longestWait = Math.max(longestWait, block.header().number() - takenAt.remove(each));
+      longestWait =
+          Math.max(longestWait, block.header().number() - requireNonNull(takenAt.remove(each)));
       carried++;
     }
   }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 class WaitLimitTest extends RecordsFixture {
   private static final String FLOOD = "flood";
   private static final String TILL = "till";
-  private static final int FEW = AcceptedRoom.SHORT_RUN;
   private static final int BLOCK = 2000;
 
   /** 3U and two slots. */
