@@ -2,15 +2,26 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { hexToU8a, u8aToHex } from "@polkadot/util";
+import { CODE, makeGenesis } from "./genesis.js";
 import { LIBRARIES } from "./libraries.js";
 import { Network } from "./network.js";
 import { connect, sendUntilFinal } from "./payments.js";
 import { type Hex, program, ROOT } from "./repository.js";
 import { eventually, Shell } from "./shell.js";
 import { programWith } from "./small-program.js";
-import { account, ecdsaPerson, person, soleCouncillor } from "./wallet.js";
+import { Outcome, Target } from "./target.js";
+import {
+  account,
+  ecdsaPerson,
+  person,
+  soleCouncillor,
+  stored,
+  tx,
+  valueOf,
+  Wallet,
+} from "./wallet.js";
 
 const NOTICE = 12;
 const TEMPLATE_VERSION = 10;
@@ -33,8 +44,46 @@ function buildTemplate(): Hex {
   }
 }
 
+let built: Hex | undefined;
+const template = () => (built ??= buildTemplate());
+
+/** The value of an item after a block of the template with one payment, on a state that had one. */
+async function afterAPayment(t: TestContext, item: string, before: unknown): Promise<Hex | null> {
+  const target = new Target("kestrel");
+  t.after(() => target.close());
+  const [key, value] = stored(item, before);
+  const state: [Hex, Hex][] = [[CODE, template()], account(alice.id, 9n * SUM), [key, value]];
+  const genesis = await makeGenesis([bob], state);
+  await target.ask("init", { genesis: genesis.file, seeds: [bob.seed] });
+  const payment = new Wallet(genesis.hash).sign(
+    alice,
+    tx.balances.transferKeepAlive(carol.id, SUM),
+  );
+  const { hash, receipts } = await target.build(genesis.hash, 1, [payment]);
+  if (receipts[0]?.outcome !== Outcome.Succeeded) throw new Error("the payment did not run");
+  return (await target.ask("read", { at: hash, keys: [key] })).values[0];
+}
+
+test(
+  "the template leaves no page of an earlier block's events",
+  { skip, todo: "known bug rust-template-repeats-deposits: an old page is counted" },
+  async (t) => {
+    const pages = await afterAPayment(t, "system.eventPages", 1);
+    assert.ok(!pages || valueOf("system.eventPages", pages).isZero(), "an old page is counted");
+  },
+);
+
+test(
+  "the template leaves no total issuance that its fees have made wrong",
+  { skip, todo: "known bug rust-template-spoils-total-issuance: the total stands still" },
+  async (t) => {
+    const total = await afterAPayment(t, "balances.totalIssuance", 9n * SUM);
+    assert.notEqual(total, stored("balances.totalIssuance", 9n * SUM)[1], "the total stands still");
+  },
+);
+
 test("the Rust template is enacted on both clients, pays, and is replaced", { skip }, async (t) => {
-  const code = buildTemplate();
+  const code = template();
   const network = await Network.start(
     ["kestrel", "ordo"],
     [...[alice, carol].map(({ id }) => account(id, 10n ** 18n)), soleCouncillor(alice)],

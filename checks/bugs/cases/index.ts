@@ -3,6 +3,7 @@ import { badGhost } from "./bad-ghost-outlasts-the-patch.js";
 import { substitute } from "./bad-upgrade.js";
 import { batchAllIndexed } from "./batch-all-stops-indexer.js";
 import { unreportedBody, unreportedDisagreement } from "./disagreement-goes-unreported.js";
+import { dryRunOfAnAbort } from "./dry-run-ignores-fuel-limit.js";
 import { failover, overheardFailover } from "./failover.js";
 import { importTrustsOldKeys } from "./import-trusts-old-keys.js";
 import { loadJump } from "./load-jump-never-recovers.js";
@@ -39,4 +40,5 @@ export const CASES: Case[] = [
   refusedForFunds,
   subsquidDates,
   batchAllIndexed,
+  dryRunOfAnAbort,
 ];

@@ -8,10 +8,15 @@ import static kestrel.node.TestShop.payee;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.execution.Scribe;
@@ -116,6 +121,30 @@ class ReceiptsTest {
     shop.pay(shop.payment(0, payee(0), TOKEN));
     network.runUntil(() ->
         node.rpc().call("tessera_receiptByNonce", Ss58.of(PAYER.key()), 1).hasNonNull("receipt"));
+  }
+
+  @Test
+  void aClientThatHangsUpWithinABatchLeavesNoWatchBehind() throws JMException {
+    String waiting = Hex.encode(shop.payment(1, payee(0), TOKEN).encode());
+    long before = liveWatchers();
+
+    node.newConnection().hangUpWithin(60, "tessera_submitAndWait", waiting);
+    network.runSlots(3);
+
+    assertThat(liveWatchers()).isLessThan(before + 5);
+  }
+
+  private static long liveWatchers() throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {new String[0]},
+                new String[] {String[].class.getName()});
+    Matcher row =
+        Pattern.compile("(\\d+) +\\d+ +kestrel.rpc.Watcher\\s").matcher(histogram.toString());
+    return row.find() ? Long.parseLong(row.group(1)) : 0;
   }
 
   @Test

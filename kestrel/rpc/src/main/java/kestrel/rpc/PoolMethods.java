@@ -98,6 +98,14 @@ record PoolMethods(
       Offer.Judged judged = new Offer.Judged(results.get(i), now.finalized(), standing);
       calls.get(i).prepare(new Offer(offer.transaction(), offer.watcher(), judged));
     }
+    // Each call ends its own watch, but only once it has had its turn.
+    calls
+        .getLast()
+        .ifClientLeavesBefore(
+            offers.getLast().watcher().hasListener,
+            () ->
+                offers.forEach(
+                    each -> accepted.unwatch(each.transaction().hash(), each.watcher())));
   }
 
   private String submit(Arguments arguments) {

@@ -18,6 +18,8 @@ final class Watcher implements Consumer<TransactionStatus> {
    */
   final CompletableFuture<Boolean> settled = new CompletableFuture<>();
 
+  final CompletableFuture<Boolean> hasListener = new CompletableFuture<>();
+
   private final List<TransactionStatus> untold = new ArrayList<>(1);
   private @Nullable Consumer<TransactionStatus> listener;
 
@@ -25,6 +27,7 @@ final class Watcher implements Consumer<TransactionStatus> {
   synchronized void tellTo(Consumer<TransactionStatus> first) {
     untold.forEach(first);
     listener = first;
+    hasListener.complete(true);
   }
 
   void abandon() {

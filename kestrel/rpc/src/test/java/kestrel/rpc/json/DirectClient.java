@@ -1,6 +1,7 @@
 package kestrel.rpc.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +86,15 @@ public final class DirectClient {
 
   public boolean wasToldAnything() {
     return !notifications.isEmpty();
+  }
+
+  /** Sends a batch of equal calls, and hangs up when the first has been run. */
+  public void hangUpWithin(int calls, String method, Object... params) {
+    String call = new String(requestOf(method, params), UTF_8);
+    Exchange exchange =
+        session.begin(("[" + String.join(",", nCopies(calls, call)) + "]").getBytes(UTF_8));
+    assertThat(exchange.step() && exchange.step()).isTrue();
+    hangUp();
   }
 
   public void hangUp() {
