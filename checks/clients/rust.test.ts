@@ -19,7 +19,6 @@ import {
   soleCouncillor,
   stored,
   tx,
-  valueOf,
   Wallet,
 } from "./wallet.js";
 
@@ -64,23 +63,13 @@ async function afterAPayment(t: TestContext, item: string, before: unknown): Pro
   return (await target.ask("read", { at: hash, keys: [key] })).values[0];
 }
 
-test(
-  "the template leaves no page of an earlier block's events",
-  { skip, todo: "known bug rust-template-repeats-deposits: an old page is counted" },
-  async (t) => {
-    const pages = await afterAPayment(t, "system.eventPages", 1);
-    assert.ok(!pages || valueOf("system.eventPages", pages).isZero(), "an old page is counted");
-  },
-);
+test("the template leaves no page of an earlier block's events", { skip }, async (t) => {
+  assert.equal(await afterAPayment(t, "system.eventPages", 1), null);
+});
 
-test(
-  "the template leaves no total issuance that its fees have made wrong",
-  { skip, todo: "known bug rust-template-spoils-total-issuance: the total stands still" },
-  async (t) => {
-    const total = await afterAPayment(t, "balances.totalIssuance", 9n * SUM);
-    assert.notEqual(total, stored("balances.totalIssuance", 9n * SUM)[1], "the total stands still");
-  },
-);
+test("the template leaves no total issuance that its fees have made wrong", { skip }, async (t) => {
+  assert.equal(await afterAPayment(t, "balances.totalIssuance", 9n * SUM), null);
+});
 
 test("the Rust template is enacted on both clients, pays, and is replaced", { skip }, async (t) => {
   const code = template();

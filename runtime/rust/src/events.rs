@@ -20,5 +20,15 @@ pub fn record_outcomes(receipts: &mut Reader) -> Option<()> {
         }
     }
     host::set(&keys::EVENTS.key(), &events);
+    clear_later_pages();
     Some(())
+}
+
+/// Readers would take those of the last program's last block for this block's (spec R6.1).
+fn clear_later_pages() {
+    let pages = host::get(&keys::EVENT_PAGES.key()).and_then(|count| Reader(count).u32());
+    for page in 1..=pages.unwrap_or(0) {
+        host::clear(&keys::MORE_EVENTS.with(&page.to_le_bytes()));
+    }
+    host::clear(&keys::EVENT_PAGES.key());
 }

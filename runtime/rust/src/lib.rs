@@ -121,6 +121,9 @@ fn begin(input: &[u8]) -> Vec<u8> {
     if let Some(old) = number.checked_sub(MAX_PERIOD + 1) {
         host::clear(&keys::BLOCK_HASH.with(&old.to_le_bytes()));
     }
+    // Fees are burned here uncounted. The shipped program counts again if it finds no total.
+    host::clear(&keys::TOTAL_ISSUANCE.key());
+    host::clear(&keys::CENSUS.key());
     vec![]
 }
 

@@ -1,4 +1,4 @@
-# `rust-template-repeats-deposits`: under the Rust template, a feed repeats old deposits (open)
+# `rust-template-repeats-deposits`: under the Rust template, a feed repeated old deposits
 
 **Found by** a tester of payments, at 4ade88f4.
 
@@ -6,4 +6,6 @@
 
 **Cause.** The template writes only `System.Events`. Its metadata describes the later pages, which it leaves as they were (R6.1).
 
-**A cure to try.** Have its `end` clear `System.EventPages`.
+**Fix.** Its `end` clears the later pages, and their count. A program that was made from the earlier template needs the same change.
+
+**Test.** In `checks/clients/rust.test.ts`.

@@ -1,4 +1,4 @@
-# `rust-template-spoils-total-issuance`: the Rust template leaves the total issuance wrong (open)
+# `rust-template-spoils-total-issuance`: the Rust template left the total issuance wrong
 
 **Found by** a tester of the program, at 4ade88f4.
 
@@ -6,4 +6,6 @@
 
 **Cause.** The template writes neither the total nor `LastBlock`, and a census begins only if that names a version below 6.
 
-**A cure to try.** Have the template remove the total, and begin a census whenever `System.Number` is not the parent's.
+**Fix.** Its `begin` removes the total and any census, so the shipped program counts again. A program that was made from the earlier template needs the same change.
+
+**Test.** In `checks/clients/rust.test.ts`.
