@@ -83,6 +83,9 @@ final class PairPromises {
   /** Of the messages that a node is reading now. */
   private final Set<Hash> arrivingWishes = new HashSet<>();
 
+  /** The seat that the operator's choice has left out in this step, or -1. */
+  private int passedOver = -1;
+
   private Set<Hash> arrivingBans = Set.of();
   private List<Integer> mustStayPresent = List.of();
   private long wishedMillis = Long.MIN_VALUE;
@@ -109,6 +112,12 @@ final class PairPromises {
   /** G11: bans end with the signer's process, and with the return of the node that refused. */
   void forgetBansOf(int seat) {
     refused.get(seat).clear();
+  }
+
+  /** G10: the other node's bans end, with those that it has made earlier in this step. */
+  void chosen(int seat) {
+    forgetBansOf(1 - seat);
+    passedOver = 1 - seat;
   }
 
   /** G14: these keys have been added to the running signer. */
@@ -272,11 +281,12 @@ final class PairPromises {
         if (lastRefused.get(1 - delivery.node()).contains(id)) {
           agreed.get(1 - delivery.node()).remove(id);
         }
-        if (!block.equals(id)) {
+        if (!block.equals(id) && passedOver != 1 - delivery.node()) {
           refused.get(1 - delivery.node()).add(block);
         }
       }
     }
+    passedOver = -1;
   }
 
   /** S14 and G8. A vote in the same step raises the floor too. */

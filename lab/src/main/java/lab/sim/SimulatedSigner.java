@@ -229,8 +229,10 @@ final class SimulatedSigner {
 
   void choose(int seat) {
     Life running = requireNonNull(life);
-    promises.forgetBansOf(1 - seat);
-    post(running, () -> running.rules.choose(OptionalInt.of(seat)));
+    post(running, () -> {
+      promises.chosen(seat);
+      running.rules.choose(OptionalInt.of(seat));
+    });
   }
 
   // The nodes' ends.
