@@ -12,15 +12,7 @@ import { type Hex, program, ROOT } from "./repository.js";
 import { eventually, Shell } from "./shell.js";
 import { programWith } from "./small-program.js";
 import { Outcome, Target } from "./target.js";
-import {
-  account,
-  ecdsaPerson,
-  person,
-  soleCouncillor,
-  stored,
-  tx,
-  Wallet,
-} from "./wallet.js";
+import { account, ecdsaPerson, person, soleCouncillor, stored, tx, Wallet } from "./wallet.js";
 
 const NOTICE = 12;
 const TEMPLATE_VERSION = 10;

@@ -25,4 +25,4 @@ The cores were saturated, and no run was repeated. These are not traced:
 | The alarm within two slots, and the other client's pace | 29, all below zero | Not replayed one by one. [`pair-misses`](../bugs/open/pair-misses.md) has such misses |
 | Finality resumes | 730 | [`untrusted-pair-stalls`](../bugs/open/untrusted-pair-stalls.md) |
 | A refused block gets no vote | -57 | The checker's mistake, which is mended: it counted a refusal that came just before the operator's choice |
-| Durable before sent | 305, 1138, 3074 | The first two failed with the earlier signer too. All pass at `c6e9a126b`, whose checker no longer asks for the headers of a fork that the disk has let go. That this was their cause is not shown |
+| Durable before sent | 305, 1138, 3074 | The checker's mistake, which is mended: it asked for the headers of a fork that the disk had let go. With that one line changed, all three pass |

@@ -70,7 +70,7 @@ export class Nodes {
   async attempt<T>(work: (send: Send) => Promise<T>, signal?: AbortSignal): Promise<T> {
     const { nodes, onTrouble } = this.options;
     const lacking = new Map<number, NodeError>();
-    const age = this.attempts++;
+    let age = this.attempts++;
     let index = this.current;
     for (let tries = 1, pause = FIRST_PAUSE_MILLIS; ; tries++) {
       signal?.throwIfAborted();
@@ -91,6 +91,8 @@ export class Nodes {
           throw error;
         }
         if (!this.isClosed) onTrouble?.(nodes[index], error);
+        // A call that has had its turn goes to the back, since it may be waiting for a later one.
+        if (error.code !== TOO_MANY_CALLS) age = this.attempts++;
         millis = Math.min(Number(error.data?.retry_after_millis) || 0, 30_000);
       }
       do index = (index + 1) % nodes.length;

@@ -188,6 +188,30 @@ test("calls that a rate limit has refused go again one by one, the oldest first"
   );
 });
 
+test("at a rate limit, calls that never end leave a turn for a new one", async (t) => {
+  let freeAt = 0;
+  class LimitedSocket extends EventTarget {
+    constructor() {
+      super();
+      setImmediate(() => this.dispatchEvent(new Event("open")));
+    }
+    send(text: string) {
+      const { id, method, params } = JSON.parse(text);
+      let reply: object = { result: GENESIS };
+      if (method !== "chain_getBlockHash") {
+        const isLimited = performance.now() < freeAt;
+        if (!isLimited) freeAt = performance.now() + 20;
+        reply = isLimited ? refusal(-32005) : params[0] === "0xffff" ? RECEIPT : refusal(4006);
+      }
+      this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify({ id, ...reply }) }));
+    }
+    close() {}
+  }
+  const client = clientAt(t, ["ws://127.0.0.1:1"], LimitedSocket);
+  for (let call = 1000; call < 1200; call++) client.pay(`0x${call}`).catch(() => {});
+  assert.deepEqual(await client.pay("0xffff", soon()), RECEIPT.result);
+});
+
 test("a gateway's own error is no verdict on a payment", async (t) => {
   const replies = [refusal(-32000), RECEIPT];
   assert.deepEqual(await (await clientOf(t, () => replies.shift())).pay("0x00"), RECEIPT.result);

@@ -8,6 +8,8 @@
 
 **Fix.** It is resolved as the system would. If the old reading is another place that exists, the file is refused, since a node may have its data there.
 
-**Cost.** Such a node must be given its path in full.
+A tester of that fix then got the same answer through a link to the file itself (`linked-config-file-names-other-data`). So an export, and `keys remove`, also refuse a data folder that has no signing log, however it was named.
 
-**Test.** `ConfigTest.aFileNamesTheSameFoldersThroughALinkOrIsRefused`.
+**Cost.** Such a node must be given its path in full. A key that was imported into a node which has never run is removed by deleting its file.
+
+**Tests.** `ConfigTest.aFileNamesTheSameFoldersThroughALinkOrIsRefused` and `KeysCommandTest.aKeyIsNotRetiredInAFolderThatHasNoLog`.

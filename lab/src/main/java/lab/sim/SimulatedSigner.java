@@ -229,10 +229,12 @@ final class SimulatedSigner {
 
   void choose(int seat) {
     Life running = requireNonNull(life);
-    post(running, () -> {
-      promises.chosen(seat);
-      running.rules.choose(OptionalInt.of(seat));
-    });
+    post(
+        running,
+        () -> {
+          promises.chosen(seat);
+          running.rules.choose(OptionalInt.of(seat));
+        });
   }
 
   // The nodes' ends.

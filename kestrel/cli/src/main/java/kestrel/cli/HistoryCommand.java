@@ -53,6 +53,7 @@ final class HistoryCommand {
           @Nullable String stated)
       throws IOException, SignerException {
     Config config = options.read();
+    new NodeLogs(config).requireThere();
     String purpose =
         stated != null ? stated : named == null ? KeyMoves.Move.PLAIN : "history export --key";
     // All the keys go only from a node that is stopped, so that no slip can stop them all.

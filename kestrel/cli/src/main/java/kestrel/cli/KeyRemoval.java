@@ -28,6 +28,7 @@ record KeyRemoval(Config config, List<Key> keys, Path keyFile, Path historyFile)
 
   void run() throws IOException, SignerException {
     Keystore keystore = new Keystore(config);
+    new NodeLogs(config).requireThere();
     requireSafePlaces();
     List<Key> held = keystore.keys().stream().filter(keys::contains).toList();
     // An earlier run has written the file before it deleted any.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import kestrel.crypto.Key;
 import kestrel.files.Disk;
+import kestrel.files.Existence;
 import kestrel.files.FileDisk;
 import kestrel.node.config.Config;
 import kestrel.node.keys.KeyPort;
@@ -27,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 record NodeLogs(Config config) {
   private interface Command {
     SigningHistory runOn(SlashingProtection logs) throws IOException, SignerException;
+  }
+
+  /** Retiring a key in a new, empty folder would stop no process that signs with it. */
+  void requireThere() throws IOException {
+    if (!Existence.isThere(config.signingFolder())) {
+      throw new OperatorError(
+          "%s has no signing log, so no key has signed from there. Give the settings by the path at which the node reads them"
+              .formatted(config.data().toAbsolutePath()));
+    }
   }
 
   /** Durably retires the keys, and gives their history. */

@@ -56,6 +56,17 @@ class KeysCommandTest {
   }
 
   @Test
+  void aKeyIsNotRetiredInAFolderThatHasNoLog() throws IOException {
+    Files.move(folder.resolve("old"), folder.resolve("where the node runs"));
+
+    assertThat(remove("key", "history")).isOne();
+
+    assertThat(errors.toString()).contains("has no signing log");
+    assertThat(folder.resolve("old")).doesNotExist();
+    assertThat(keysOf("old")).contains(moved);
+  }
+
+  @Test
   void aRemovalThatStoppedBeforeItDeletedTheKeyIsFinished() throws IOException, SignerException {
     String seeds = Files.readString(folder.resolve("old.txt"));
     assertThat(remove("key", "history")).isZero();
