@@ -1,5 +1,6 @@
 package lab.sim;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,11 @@ final class DrawnSets implements Rules {
   private final List<byte[]> seeds;
   private final List<Key> keys;
 
+  /** By validator. All of one's keys take and leave their seats together. */
+  private final List<List<byte[]>> allSeeds = new ArrayList<>();
+
+  private final List<List<Key>> allKeys;
+
   /** Those that may be seated early. A twin often waits, so that it starts as a mere candidate. */
   private final List<Key> founders;
 
@@ -37,6 +43,13 @@ final class DrawnSets implements Rules {
     this.scenario = scenario;
     this.seeds = Stream.generate(() -> dice.hash().toBytes()).limit(scenario.validators()).toList();
     this.keys = seeds.stream().map(Signer::keyOf).toList();
+    int keysEach = scenario.has(Fault.SITES) ? dice.oneOf(3, 5, 17, 30, 66) : 1;
+    for (int i = 0; i < keys.size(); i++) {
+      int more = scenario.roles().get(i) == Scenario.Role.SOUND ? keysEach - 1 : 0;
+      Stream<byte[]> others = Stream.generate(() -> dice.hash().toBytes()).limit(more);
+      allSeeds.add(Stream.concat(Stream.of(seeds.get(i)), others).toList());
+    }
+    this.allKeys = allSeeds.stream().map(own -> own.stream().map(Signer::keyOf).toList()).toList();
     int twin = scenario.roles().indexOf(Scenario.Role.TWIN);
     boolean waits = twin >= 0 && keys.size() > scenario.smallestSet() && dice.percent(70);
     this.founders = keys.stream().filter(key -> !waits || !key.equals(keys.get(twin))).toList();
@@ -58,6 +71,11 @@ final class DrawnSets implements Rules {
   @Override
   public List<byte[]> seeds() {
     return seeds;
+  }
+
+  @Override
+  public List<byte[]> seedsOf(int validator) {
+    return allSeeds.get(validator);
   }
 
   @Override
@@ -94,6 +112,6 @@ final class DrawnSets implements Rules {
     List<Key> candidates = number < foundersUntilBlock ? founders : keys;
     Dice dice = new Dice(root.w0(), 0);
     int size = (int) dice.between(scenario.smallestSet(), candidates.size());
-    return new ValidatorSet(dice.shuffled(candidates).subList(0, size));
+    return new ValidatorSet(dice.shuffled(candidates).stream().limit(size).flatMap(first -> allKeys.get(keys.indexOf(first)).stream()).toList());
   }
 }

@@ -30,6 +30,7 @@ enum Fault {
   ELECTIONS,
   KEY_CHANGES,
   TREES,
+  SITES,
 
   // These give a role to at most f members.
   DEATHS,

@@ -13,6 +13,11 @@ sealed interface Rules permits DrawnSets, ElectedSets {
   /** The secret of each validator's first key. */
   List<byte[]> seeds();
 
+  /** That one, and those of any other keys that the validator runs. */
+  default List<byte[]> seedsOf(int validator) {
+    return List.of(seeds().get(validator));
+  }
+
   /** Whether a pool with this head takes the transaction. */
   boolean admits(Header head, Transaction transaction);
 

@@ -39,7 +39,7 @@ record Scenario(
   /**
    * Named alone, these come on top of those that are drawn, since it is meeting them that matters.
    */
-  private static final List<Fault> ON_TOP = List.of(Fault.KEY_CHANGES, Fault.TREES);
+  private static final List<Fault> ON_TOP = List.of(Fault.KEY_CHANGES, Fault.TREES, Fault.SITES);
 
   /** Those that decide who is connected to whom, or how many there are. */
   private static final List<Fault> LAYOUTS =
@@ -131,6 +131,12 @@ record Scenario(
         encodes);
   }
 
+  /** Every fiftieth run has sites, unless its faults are named. It takes no throw of the dice. */
+  static List<Fault> namedFor(long run, List<Fault> only, List<Fault> without) {
+    boolean isItsTurn = Math.abs(run) % 50 == 43 && !without.contains(Fault.SITES);
+    return isItsTurn && only.isEmpty() ? List.of(Fault.SITES) : only;
+  }
+
   boolean has(Fault fault) {
     return faults.contains(fault);
   }
@@ -168,7 +174,7 @@ record Scenario(
     boolean areDrawn = ON_TOP.containsAll(only);
     List<Fault> drawn =
         areDrawn ? Stream.concat(someFaults(dice).stream(), only.stream()).toList() : only;
-    if (only.contains(Fault.TREES)) {
+    if (only.contains(Fault.TREES) || only.contains(Fault.SITES)) {
       drawn = drawn.stream().filter(fault -> !LAYOUTS.contains(fault)).toList();
     }
     return draw(dice, drawn.stream().filter(fault -> !without.contains(fault)).toList());
@@ -213,6 +219,9 @@ record Scenario(
   static Scenario draw(Dice dice, List<Fault> faults) {
     if (faults.contains(Fault.TREES)) {
       return withTrees(dice, faults);
+    }
+    if (faults.contains(Fault.SITES)) {
+      return withSites(dice, faults);
     }
     boolean elects = faults.contains(Fault.ELECTIONS);
     // Members keep places for one another, so places are shortest where members are fewest.
@@ -269,6 +278,27 @@ record Scenario(
         6,
         2,
         true,
+        dice.percent(10));
+  }
+
+  /** Each sound validator has many keys, and {@link Layout} hides some of them. */
+  private static Scenario withSites(Dice dice, List<Fault> faults) {
+    int smallestSet = dice.oneOf(5, 7, 8, 9);
+    int changeEvery = dice.oneOf(0, 0, 8);
+    int validators = smallestSet + (changeEvery == 0 ? 0 : 1);
+    List<Role> roles = roles(dice, faults, validators, (smallestSet - 1) / 3);
+    roles.addAll(Collections.nCopies(SENTRIES, Role.SOUND));
+    return new Scenario(
+        ChainParams.preset(4000, dice.oneOf(1200, 3000, 6000)),
+        roles,
+        validators,
+        smallestSet,
+        changeEvery,
+        (int) dice.between(12, 40),
+        faults,
+        25,
+        10,
+        false,
         dice.percent(10));
   }
 

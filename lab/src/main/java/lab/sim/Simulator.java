@@ -38,10 +38,11 @@ public final class Simulator implements LongFunction<Outcome> {
   @Override
   public Outcome apply(long run) {
     Dice dice = new Dice(seed, run);
+    List<Fault> named = Scenario.namedFor(run, only, without);
     Scenario scenario =
-        Scenario.draw(dice, only, without)
+        Scenario.draw(dice, named, without)
             .forRun(run, fastSlotMillis)
-            .perhapsBehindSentries(run, only, without);
+            .perhapsBehindSentries(run, named, without);
     // Otherwise each call of the program would change threads.
     return SandboxThread.call(() -> new Run(new World(dice, scenario, trace), run).play());
   }

@@ -76,7 +76,7 @@ final class World {
     List<byte[]> lodgers = new ArrayList<>();
     for (int i = 0; i < scenario.roles().size(); i++) {
       Scenario.Role role = scenario.roles().get(i);
-      List<byte[]> own = new ArrayList<>(i < seeds.size() ? List.of(seeds.get(i)) : List.of());
+      List<byte[]> own = new ArrayList<>(i < seeds.size() ? rules.seedsOf(i) : List.of());
       if (role == Scenario.Role.LODGER) {
         lodgers.addAll(own);
         continue;
@@ -100,40 +100,12 @@ final class World {
             .findFirst()
             .orElseThrow();
     (host.signer == null ? host.seeds : host.signer.seeds).addAll(lodgers);
-    chooseBootNodes();
+    new Layout(this).chooseBootNodes();
     this.wires = new Wires(this);
     this.promises = new Promises(genesis);
     this.lies = new Lies(this);
     this.strangers = new Strangers(this);
     this.stakers = rules instanceof ElectedSets elected ? new Stakers(this, elected) : null;
-  }
-
-  private void chooseBootNodes() {
-    List<Machine> sound = machinesOf(Scenario.Role.SOUND);
-    if (scenario.has(Fault.SENTRIES)) {
-      List<Machine> sentries = machines.reversed().subList(0, Scenario.SENTRIES);
-      for (Machine machine : machines) {
-        Machine own = sentries.get(machine.index % sentries.size());
-        (sentries.contains(machine) ? sentries : List.of(own))
-            .forEach(each -> machine.bootNodes.add(each.address));
-      }
-      return;
-    }
-    if (!scenario.has(Fault.MANY_HOPS)) {
-      List<Machine> known = scenario.discovery() ? sound.stream().limit(2).toList() : machines;
-      machines.forEach(machine -> known.forEach(each -> machine.bootNodes.add(each.address)));
-      return;
-    }
-    // A ring of the sound machines, with chords if it is long, so that none is over 4 hops away.
-    List<Machine> ring = dice.shuffled(sound);
-    for (Machine machine : machines) {
-      int place = ring.contains(machine) ? ring.indexOf(machine) : dice.nextInt(ring.size());
-      for (int step : ring.size() > 9 || !ring.contains(machine) ? List.of(1, 4) : List.of(1)) {
-        Machine neighbour = ring.get((place + step) % ring.size());
-        machine.bootNodes.add(neighbour.address);
-        neighbour.bootNodes.add(machine.address);
-      }
-    }
   }
 
   /** Says whether the validator is one with a signer. The second node is the other client. */
