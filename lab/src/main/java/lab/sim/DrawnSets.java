@@ -112,6 +112,10 @@ final class DrawnSets implements Rules {
     List<Key> candidates = number < foundersUntilBlock ? founders : keys;
     Dice dice = new Dice(root.w0(), 0);
     int size = (int) dice.between(scenario.smallestSet(), candidates.size());
-    return new ValidatorSet(dice.shuffled(candidates).stream().limit(size).flatMap(first -> allKeys.get(keys.indexOf(first)).stream()).toList());
+    return new ValidatorSet(
+        dice.shuffled(candidates).stream()
+            .limit(size)
+            .flatMap(first -> allKeys.get(keys.indexOf(first)).stream())
+            .toList());
   }
 }

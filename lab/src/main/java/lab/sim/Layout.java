@@ -32,8 +32,9 @@ final class Layout {
   }
 
   /**
-   * Each machine is public, or behind one of the sentries. Those behind one may also pin each other.
-   * A sentry dials the public machines, and perhaps no other sentry, so that no member needs it.
+   * Each machine is public, or behind one of the sentries. Those behind one may also pin each
+   * other. A sentry dials the public machines, and perhaps no other sentry, so that no member needs
+   * it.
    */
   private void formSites() {
     List<Machine> rest = new ArrayList<>(machines);

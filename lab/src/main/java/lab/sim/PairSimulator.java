@@ -30,7 +30,8 @@ public final class PairSimulator implements LongFunction<Outcome> {
   @Override
   public Outcome apply(long run) {
     Dice dice = new Dice(seed, "pairs", run);
-    PairPlan plan = PairPlan.draw(dice, run, Scenario.namedFor(run, only, without), without, fastSlotMillis);
+    PairPlan plan =
+        PairPlan.draw(dice, run, Scenario.namedFor(run, only, without), without, fastSlotMillis);
     return new Run(new World(dice, plan.scenario(), plan, trace), run).play();
   }
 }

@@ -396,7 +396,6 @@ public final class MessageRouter {
     peer.wants = theirs;
     if (!theirs.members().equals(before.members())) {
       votes.sendSoon();
-      heartbeats.sendSoon();
     }
     transactionGossip.wantsChanged(peer, before);
   }

@@ -172,14 +172,15 @@ public final class ChallengeFolding {
 
   /**
    * Chooses random peers, members first. Vetted ones come next, or strangers could soak up every
-   * ask (N14). The last place is open to all, since the vetted may be liars too.
+   * ask (N14). The last place is open to all alike, since the preferred may be silent, or lie.
    */
   static List<Peer> carriersAmong(Collection<Peer> able, PeerContext context) {
     List<Peer> peers = new ArrayList<>(able);
     Collections.shuffle(peers, context.random);
-    List<Peer> vetted = peers.stream().filter(Peer::isVetted).limit(PEERS_ASKED - 1).toList();
-    peers.sort(Comparator.comparing(peer -> !vetted.contains(peer)));
+    peers.sort(Comparator.comparing(peer -> !peer.isVetted()));
     peers.sort(Comparator.comparing(peer -> !peer.isMemberOf(context.currentSet())));
+    Collections.shuffle(
+        peers.subList(Math.min(PEERS_ASKED - 1, peers.size()), peers.size()), context.random);
     return peers.stream().limit(PEERS_ASKED).toList();
   }
 

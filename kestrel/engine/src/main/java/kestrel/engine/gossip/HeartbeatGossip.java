@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.engine.api.SignatureCheck;
@@ -15,27 +14,21 @@ import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
 import kestrel.engine.peers.Timer;
 import kestrel.protocol.block.ValidatorSet;
-import kestrel.protocol.vote.Beat;
 import kestrel.protocol.vote.Heartbeat;
-import kestrel.protocol.wire.BoundedMap;
 import kestrel.protocol.wire.Heartbeats;
 import kestrel.protocol.wire.PeerId;
 
-/** N8: sends each follower the held heartbeats that it wants, and is not known to have. */
+/**
+ * N8: sends every held heartbeat to every follower that is not known to have it. Nothing shows a
+ * peer that it has missed one, so what it wants is no guide.
+ */
 public final class HeartbeatGossip {
-  private static final int KNOWN_PER_MEMBER = 6;
-
-  /** So many go to every follower, since nothing shows a peer that it has missed one. */
-  private static final int FEW = 16;
-
   private final PeerContext context;
   private final VerificationQueue<Heartbeat> unchecked;
   private final Timer timer;
 
-  /** For each peer and member, the last few beats that the peer is known to have had. */
-  private final Map<PeerId, Map<Key, Set<Beat>>> known = new HashMap<>();
-
-  private final Set<Beat> fromRoots = BoundedMap.newSet(4 * ValidatorSet.MAX_MEMBERS);
+  /** Only a good signature makes an entry, so no peer can push out what is known of another. */
+  private final Map<Key, RecentBeats> recent = new HashMap<>();
 
   public HeartbeatGossip(PeerContext context) {
     Hash genesisHash = context.consensus.genesis().hash();
@@ -47,22 +40,29 @@ public final class HeartbeatGossip {
   }
 
   public void receive(Peer peer, Heartbeats message) {
+    List<Heartbeat> news = new ArrayList<>();
     for (Heartbeat heartbeat : message.heartbeats()) {
-      Key key = heartbeat.member();
-      if (context.currentSet().contains(key) || context.consensus.isIncoming(key)) {
-        learns(peer, heartbeat);
-        if (peer.tree.isFellowRoot) {
-          fromRoots.add(heartbeat.beat());
-        }
+      if (recent.get(heartbeat.member()) instanceof RecentBeats beats
+          && beats.find(heartbeat.beat()) instanceof RecentBeats.Entry seen) {
+        seen.seats.set(peer.seat);
+      }
+      if (context.consensus.wouldHold(heartbeat)) {
+        news.add(heartbeat);
       }
     }
-    List<Heartbeat> news =
-        message.heartbeats().stream().filter(context.consensus::wouldHold).toList();
     context.charge(peer, unchecked.offer(peer.id, news) * Prices.SIGNATURE);
   }
 
   /** Returns the good heartbeats. */
   public List<Heartbeat> checked(SignatureCheck.OfHeartbeats check, int good) {
+    for (Heartbeat heartbeat : check.heartbeats().subList(0, good)) {
+      BitSet seats = recentOf(heartbeat).note(heartbeat.beat()).seats;
+      for (PeerId sender : unchecked.sendersOf(heartbeat)) {
+        if (context.connections.get(sender) instanceof Peer peer) {
+          seats.set(peer.seat);
+        }
+      }
+    }
     return unchecked.checked(check.peer(), check.heartbeats(), good);
   }
 
@@ -71,56 +71,45 @@ public final class HeartbeatGossip {
   }
 
   public void forget(Peer peer) {
-    known.remove(peer.id);
+    recent.values().forEach(beats -> beats.forget(peer.seat));
   }
 
   public void setChanged() {
-    known.clear();
+    recent.keySet().removeIf(key -> !context.currentSet().contains(key));
   }
 
   public void advance() {
     if (!timer.fires()) {
       return;
     }
-    List<Heartbeat> held = context.consensus.heldHeartbeats();
-    int[] members =
-        held.stream().mapToInt(each -> context.currentSet().indexOf(each.member())).toArray();
-    BitSet own = context.ownMembers();
-    List<Heartbeat> calls = context.consensus.heldCalls();
-    for (Peer peer : held.isEmpty() && calls.isEmpty() ? List.<Peer>of() : Followers.of(context)) {
-      List<Heartbeat> lacks = new ArrayList<>();
-      for (int i = 0; i < members.length; i++) {
-        boolean isWanted =
-            !peer.isCongested
-                && (held.size() <= FEW
-                    || peer.wants.members().names(members[i])
-                    || rises(held.get(i), peer));
-        if ((isWanted || own.get(members[i])) && learns(peer, held.get(i))) {
-          lacks.add(held.get(i));
-        }
-      }
-      // No Wants can name a key that is not a member.
-      for (Heartbeat call : calls) {
-        if (!peer.isCongested && learns(peer, call)) {
-          lacks.add(call);
-        }
-      }
-      for (List<Heartbeat> batch : Batches.of(lacks, ValidatorSet.MAX_MEMBERS)) {
-        context.send(peer, new Heartbeats(batch));
-      }
+    List<Peer> peers = Followers.of(context).stream().filter(peer -> !peer.isCongested).toList();
+    Map<Peer, List<Heartbeat>> due = new HashMap<>();
+    context.consensus.heldHeartbeats().forEach(held -> address(held, peers, due));
+    context.consensus.heldCalls().forEach(held -> address(held, peers, due));
+    for (Peer peer : peers) {
+      Batches.of(due.getOrDefault(peer, List.of()), ValidatorSet.MAX_MEMBERS)
+          .forEach(batch -> context.send(peer, new Heartbeats(batch)));
     }
   }
 
-  /** N17.2 and N17.3. */
-  private boolean rises(Heartbeat heartbeat, Peer peer) {
-    return peer.tree.isUpward() && !fromRoots.contains(heartbeat.beat());
+  private void address(Heartbeat heartbeat, List<Peer> peers, Map<Peer, List<Heartbeat>> due) {
+    RecentBeats beats = recentOf(heartbeat);
+    RecentBeats.Entry entry = beats.note(heartbeat.beat());
+    long unit = Math.floorDiv(context.now(), context.units(1));
+    for (Peer peer : peers) {
+      if (entry.seats.get(peer.seat)) {
+        continue;
+      }
+      if (!beats.maySend(entry, unit)) {
+        timer.at(context.units(1) * (unit + 1));
+        return;
+      }
+      entry.seats.set(peer.seat);
+      due.computeIfAbsent(peer, _ -> new ArrayList<>()).add(heartbeat);
+    }
   }
 
-  /** Notes that the peer has the heartbeat, and says whether that is news. */
-  private boolean learns(Peer peer, Heartbeat heartbeat) {
-    return known
-        .computeIfAbsent(peer.id, _ -> new HashMap<>())
-        .computeIfAbsent(heartbeat.member(), _ -> BoundedMap.newSet(KNOWN_PER_MEMBER))
-        .add(heartbeat.beat());
+  private RecentBeats recentOf(Heartbeat heartbeat) {
+    return recent.computeIfAbsent(heartbeat.member(), _ -> new RecentBeats());
   }
 }

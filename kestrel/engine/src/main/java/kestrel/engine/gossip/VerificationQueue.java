@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.BiFunction;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
@@ -61,6 +62,11 @@ final class VerificationQueue<T extends Encodable> {
     }
     check(sender, unseen);
     return unseen.size();
+  }
+
+  /** The peers that have sent an item which is being checked. */
+  Set<PeerId> sendersOf(T item) {
+    return requireNonNull(senders.get(hashOf(item)));
   }
 
   /** Returns the good ones. */

@@ -1,5 +1,7 @@
 package kestrel.engine.gossip;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,7 +17,7 @@ import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.MemberMask;
 
 /**
- * N13: chooses the peers that each member's votes and heartbeats are wanted from.
+ * N13: chooses the peers that each member's votes are wanted from.
  *
  * <p>A peer from which anything is wanted sends a message every few milliseconds of a round, so all
  * members are wanted from a few <em>suppliers</em>. Every peer shows which votes it has, wanted or
@@ -115,14 +117,15 @@ public final class VoteSources {
         wanted[best(suppliers, wanted, member, place < EARNED_PLACES)].set(member);
       }
     }
-    Map<Peer, MemberMask> masks = new HashMap<>();
+    Map<Peer, BitSet> masks = new HashMap<>();
     for (int i = 0; i < wanted.length; i++) {
-      if (i == rotations % wanted.length) {
-        wanted[i].or(missingHeartbeats());
-      }
-      masks.put(candidates.get(i).peer, MemberMask.of(wanted[i], members));
+      masks.put(candidates.get(i).peer, wanted[i]);
     }
-    return masks;
+    List<Peer> followers = Followers.of(context);
+    Peer asked = followers.get((int) (rotations % followers.size()));
+    masks.computeIfAbsent(asked, _ -> new BitSet()).or(missingHeartbeats());
+    return masks.entrySet().stream()
+        .collect(toMap(Map.Entry::getKey, each -> MemberMask.of(each.getValue(), members)));
   }
 
   /**
@@ -191,7 +194,7 @@ public final class VoteSources {
     return best;
   }
 
-  /** N8: while finality lags and some members beat, the others are asked of each peer in turn. */
+  /** N8: a node of 0.3.0 or older must be asked for these, which each follower is in turn. */
   private BitSet missingHeartbeats() {
     ValidatorSet set = context.currentSet();
     BitSet missing = new BitSet();
