@@ -74,8 +74,8 @@ final class DrawnSets implements Rules {
   }
 
   @Override
-  public List<byte[]> seedsOf(int validator) {
-    return allSeeds.get(validator);
+  public List<byte[]> moreSeedsOf(int validator) {
+    return allSeeds.get(validator).stream().skip(1).toList();
   }
 
   @Override

@@ -13,9 +13,9 @@ sealed interface Rules permits DrawnSets, ElectedSets {
   /** The secret of each validator's first key. */
   List<byte[]> seeds();
 
-  /** That one, and those of any other keys that the validator runs. */
-  default List<byte[]> seedsOf(int validator) {
-    return List.of(seeds().get(validator));
+  /** Those of any other keys that the validator runs. */
+  default List<byte[]> moreSeedsOf(int validator) {
+    return List.of();
   }
 
   /** Whether a pool with this head takes the transaction. */

@@ -76,7 +76,11 @@ final class World {
     List<byte[]> lodgers = new ArrayList<>();
     for (int i = 0; i < scenario.roles().size(); i++) {
       Scenario.Role role = scenario.roles().get(i);
-      List<byte[]> own = new ArrayList<>(i < seeds.size() ? rules.seedsOf(i) : List.of());
+      List<byte[]> own = new ArrayList<>();
+      if (i < seeds.size()) {
+        own.add(seeds.get(i));
+        own.addAll(rules.moreSeedsOf(i));
+      }
       if (role == Scenario.Role.LODGER) {
         lodgers.addAll(own);
         continue;
