@@ -6,9 +6,9 @@ import { test } from "node:test";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
 import { heartbeatMessage, TRUSTED } from "../src/core/codec/votes.js";
 import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { HeartbeatGossip } from "../src/network/heartbeats.js";
 import type { Peer } from "../src/network/peer.js";
 import type { Peers } from "../src/network/peers.js";
-import { VoteGossip } from "../src/network/votes.js";
 import type { Node } from "../src/node/node.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
@@ -34,14 +34,16 @@ test("a call is relayed, also to a peer that connects while it is held", (contex
   });
   const node = Object.assign(new EventEmitter(), { consensus, wake() {} });
   const peers = Object.assign(new EventEmitter(), { connected: new Set([caller, early]) });
-  const gossip = new VoteGossip(node as unknown as Node, peers as unknown as Peers);
+  const gossip = new HeartbeatGossip(node as unknown as Node, peers as unknown as Peers);
   const said = { slot: 1, head: ZERO_HASH, challenge: ZERO_CHALLENGE, standing: TRUSTED };
   const beat = { ...consensus.position, ...said };
   const signature = incoming.sign(heartbeatMessage(genesis.hash, beat));
   const heartbeats = [{ ...beat, key: incoming.key, signature }];
-  gossip.takeHeartbeats(caller, { type: "heartbeats", heartbeats });
-  gossip.flush([]);
-  gossip.onStatus(late);
+  gossip.take(caller, { heartbeats });
+  gossip.flush();
+  peers.connected.add(late);
+  peers.emit("status", late);
+  gossip.flush();
   assert.deepEqual(
     sends.map(({ mock }) => mock.callCount()),
     [0, 1, 1],

@@ -6,7 +6,8 @@ import { test } from "node:test";
 import { ZERO_CHALLENGE as challenge } from "../src/core/codec/block.js";
 import { Clock } from "../src/core/consensus/clock.js";
 import { Slots } from "../src/core/consensus/slots.js";
-import { Folding } from "../src/network/folding.js";
+import { chooseCarriers, Folding } from "../src/network/folding.js";
+import type { Peer } from "../src/network/peer.js";
 import type { Peers } from "../src/network/peers.js";
 import { FULL_PRESET } from "./program.js";
 
@@ -35,4 +36,14 @@ test("a member folds late in a long slot, for all who have asked", () => {
 
 test("in a short slot, or with no key, it folds at once, and once", () => {
   assert.deepEqual([answerMillis(1500, [{}]), answerMillis(6000, [])], [[100], [100]]);
+});
+
+test("two carriers are members, and no other peer stays untried", () => {
+  const peers = [0, 1, 2, 3, 4].map((it) => ({ isMember: it < 3, isVetted: it < 4 }) as Peer);
+  const draws = Array.from({ length: 200 }, () => chooseCarriers(peers));
+  for (const draw of draws) {
+    assert.equal(new Set(draw).size, 3);
+    assert.ok(draw.filter(({ isMember }) => isMember).length >= 2);
+  }
+  assert.equal(new Set(draws.flat()).size, peers.length);
 });

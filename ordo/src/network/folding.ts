@@ -19,11 +19,12 @@ const MAX_PASSED_LISTS = 8;
 const MAX_STRANGERS_LISTS = 4;
 const LATE_FOLD_MILLIS = 1500;
 
-/** The few that are asked to carry a value: members first, and then vetted peers. */
+/** The few that are asked to carry a value: members first, and then vetted peers. Those may be silent, so the last is any other. */
 export function chooseCarriers(peers: Peer[]): Peer[] {
   const shuffled = sample(peers, peers.length);
   shuffled.sort((a, b) => +b.isMember - +a.isMember || +b.isVetted - +a.isVetted);
-  return shuffled.slice(0, ASKED_PEERS);
+  const preferred = shuffled.splice(0, ASKED_PEERS - 1);
+  return [...preferred, ...sample(shuffled, 1)];
 }
 
 /** A fold that was sent on, the folds that came back for it, and who waits for them. */

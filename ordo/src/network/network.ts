@@ -7,6 +7,7 @@ import { Announces } from "./announces.js";
 import { Answerer } from "./answers.js";
 import { ClaimGossip } from "./claims.js";
 import { Folding } from "./folding.js";
+import { HeartbeatGossip } from "./heartbeats.js";
 import type { Identity } from "./identity.js";
 import { Keeping } from "./keeping.js";
 import { frame } from "./link.js";
@@ -40,6 +41,7 @@ const STATUS_FIELDS = ["finalized", "setId", "round"] as const;
 export class Network {
   private readonly peers: Peers;
   private readonly votes: VoteGossip;
+  private readonly heartbeats: HeartbeatGossip;
   private readonly sync: Sync;
   private readonly offers: Offers;
   private readonly routes: Routes;
@@ -73,7 +75,8 @@ export class Network {
     this.sync = new Sync(node, peers.connected);
     const onNewVotes = (areDeciding: boolean) => (areDeciding ? this.relayNow() : this.relaySoon());
     this.votes = new VoteGossip(node, peers, onNewVotes, (peer) => this.sendOwedStatus(peer));
-    new RollGossip(node, peers, this.votes);
+    this.heartbeats = new HeartbeatGossip(node, peers);
+    new RollGossip(node, peers, this.heartbeats);
     new WordGossip(node, peers);
     this.answerer = new Answerer(node, peers);
     const seeking = (node.seeking = new Seeking(node, peers));
@@ -190,6 +193,7 @@ export class Network {
     [this.relay, this.relayedMillis] = [undefined, performance.now()];
     if (status.head === this.sentStatus?.head) this.headToldMillis = this.relayedMillis;
     this.votes.flush(toShow);
+    this.heartbeats.flush();
   }
 
   private sendOwedStatus(peer: Peer): void {

@@ -6,7 +6,7 @@ import { sample } from "./addresses.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
-/** Shares: of votes, heartbeats and words; and of transactions too. */
+/** Shares: of votes and words; and of transactions too. */
 export const [VOTES, ALL] = [1, 2];
 export const [HUB, ROOT] = [1, 2];
 /** For how long it asks no more of one that has not given, and of one that has failed. */

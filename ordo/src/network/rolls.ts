@@ -3,16 +3,16 @@
 import { byteLength, ensure } from "../core/codec/scale.js";
 import type { Roll } from "../core/codec/votes.js";
 import type { Node } from "../node/node.js";
+import type { HeartbeatGossip } from "./heartbeats.js";
 import { frame } from "./link.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
-import type { VoteGossip } from "./votes.js";
 
 export class RollGossip {
   constructor(
     private readonly node: Node,
     private readonly peers: Pick<Peers, "on" | "connected">,
-    private readonly votes: Pick<VoteGossip, "takeHeartbeats">,
+    private readonly heartbeats: Pick<HeartbeatGossip, "take">,
   ) {
     node.on("roll", (roll) => this.send(roll));
     peers.on("roll", (peer, { heartbeat, values }) => this.take(peer, { heartbeat, values }));
@@ -20,7 +20,7 @@ export class RollGossip {
 
   private take(from: Peer, roll: Roll): void {
     const { consensus } = this.node;
-    this.votes.takeHeartbeats(from, { type: "heartbeats", heartbeats: [roll.heartbeat] });
+    this.heartbeats.take(from, { heartbeats: [roll.heartbeat] });
     if (!consensus.rolls.wants(roll)) return;
     ensure(consensus.takeRoll(roll), "a roll has a bad signature");
     this.send(roll, from);

@@ -1,16 +1,9 @@
-/** Relaying votes (N7) and heartbeats (N8). */
+/** Relaying votes (N7). */
 
 import { byteLength, ensure } from "../core/codec/scale.js";
-import {
-  heartbeatMessage,
-  PREVOTE,
-  PROPOSAL,
-  type Ballot,
-  type Heartbeat,
-} from "../core/codec/votes.js";
+import { PREVOTE, PROPOSAL, type Ballot } from "../core/codec/votes.js";
 import { countOf, type Target } from "../core/consensus/poll.js";
 import { STALE_UNITS } from "../core/consensus/slots.js";
-import { checked } from "../core/curve/members.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
 import { DeferredVotes } from "./deferred.js";
@@ -24,8 +17,6 @@ import { VoteChecks } from "./vote-checks.js";
 
 /** A gap is given up after this long. Peers show their votes again if the round goes on (N7). */
 const GAP_UNITS = 3;
-/** While no more are held, each is relayed to all that follow votes (N8). */
-const FEW_HEARTBEATS = 16;
 /** Every gap is looked at on every tick, and strangers are many. */
 const STRANGERS_TARGET_PRICE = 8;
 
@@ -53,7 +44,6 @@ function knownOf({ knownVotes }: Peer, key: string) {
 
 export class VoteGossip {
   private readonly gaps = new Map<string, Gap>();
-  private readonly newHeartbeats: { heartbeat: Heartbeat; from?: Peer }[] = [];
   /** When the round last changed, or `have` was last repeated. */
   private since = { setId: 0, round: 0, unit: 0, timer: 0 };
   /** The members whose keys are here, or at a peer that asks this node to relay (N7). */
@@ -75,13 +65,11 @@ export class VoteGossip {
     private readonly beforeSending = (_: Peer) => {},
   ) {
     this.checks = new VoteChecks(node, this.deferred, onNewVotes);
-    node.on("beat", (heartbeat) => this.newHeartbeats.push({ heartbeat }));
     node.on("keys", () => this.move());
     peers.on("status", this.onStatus.bind(this));
     peers.on("wants", this.takeWants.bind(this));
     peers.on("votes", (peer, message) => this.deferred.offer(peer, message));
     peers.on("wantVotes", this.takeWantVotes.bind(this));
-    peers.on("heartbeats", this.takeHeartbeats.bind(this));
     peers.on("unit", () => this.onUnit());
     peers.on("lap", () => {
       const { heartbeats, set } = node.consensus;
@@ -101,22 +89,19 @@ export class VoteGossip {
     if (earlier && earlier.round > 0 && earlier.setId === peer.status.setId) return;
     peer.knownVotes.clear();
     this.relayed.clear();
-    const { all, calls } = this.node.consensus.heartbeats;
-    this.sendHeartbeats(peer, [...all, ...calls]);
   }
 
   takeWants(peer: Peer, wants: Message<"wants">): void {
     const earlier = peer.wants.members;
     peer.wants = { ...wants, members: fromPattern(wants.members) };
-    const added = peer.wants.members & ~earlier;
-    if (!added) return;
-    this.relayed.clear();
-    this.sendHeartbeats(peer, this.node.consensus.heartbeats.all, added);
+    if (peer.wants.members & ~earlier) this.relayed.clear();
   }
 
   onUnit(): void {
     const { rounds, clock } = this.node.consensus;
     this.upward.clear();
+    // A hidden validator may have come, or gone, while the round stands still.
+    this.findOwn();
     for (const round of rounds.held) {
       if (!this.isKept(round) && !this.node.consensus.isReloaded(round)) rounds.polls.delete(round);
     }
@@ -247,42 +232,19 @@ export class VoteGossip {
     }
   }
 
-  takeHeartbeats(peer: Peer, { heartbeats }: Message<"heartbeats">): void {
-    const { consensus } = this.node;
-    // Lazily, so that repeats within one message do not each cost a check.
-    function* wanted() {
-      for (const heartbeat of heartbeats)
-        if (consensus.heartbeats.wants(heartbeat)) yield heartbeat;
-    }
-    const messageOf = (it: Heartbeat) => heartbeatMessage(consensus.genesis.hash, it);
-    for (const [heartbeat, isSigned] of checked(wanted(), messageOf)) {
-      if (!consensus.heartbeats.wants(heartbeat)) continue;
-      ensure(consensus.takeHeartbeat(heartbeat, isSigned), "a heartbeat has a bad signature");
-      this.newHeartbeats.push({ heartbeat, from: peer });
-      this.node.wake();
-    }
-  }
-
   /** Sends what peers want, and shows some of them the rest. */
   flush(toShow: Peer[]): void {
-    const { heartbeats, rounds, position } = this.node.consensus;
+    const { rounds, position } = this.node.consensus;
     if (position.round !== this.since.round || position.setId !== this.since.setId) this.move();
     for (const round of this.roundsInHand) {
       for (const [kind, poll] of (rounds.polls.get(round) ?? []).entries()) {
         for (const target of poll.targets.values()) this.sendTarget(toShow, round, kind, target);
       }
     }
-    const beats = this.newHeartbeats.splice(0);
-    const areFew =
-      heartbeats.byMember.size <= FEW_HEARTBEATS && heartbeats.all.length <= FEW_HEARTBEATS;
-    for (const peer of beats.length > 0 ? this.peers.connected : []) {
-      const others = beats.filter(({ from }) => from !== peer).map(({ heartbeat }) => heartbeat);
-      this.sendHeartbeats(peer, others, areFew ? ~0n : undefined);
-    }
   }
 
   private move(): void {
-    const { position, clock, set, signers } = this.node.consensus;
+    const { position, clock, set } = this.node.consensus;
     const isOld = (key: string) =>
       set.id !== this.since.setId || parseInt(key) < position.round - 1;
     for (const { knownVotes } of this.peers.connected) {
@@ -290,6 +252,11 @@ export class VoteGossip {
     }
     this.relayed.clear();
     this.since = { ...position, unit: clock.timerUnit, timer: clock.timer };
+    this.findOwn();
+  }
+
+  private findOwn(): void {
+    const { set, signers } = this.node.consensus;
     const asking = [...this.peers.connected].filter((peer) => peer.isMember && peer.route.asks);
     this.own = set.bitsOf(
       signers.map(({ key }) => key).concat(...asking.map((it) => it.greeting!.keys)),
@@ -341,20 +308,5 @@ export class VoteGossip {
     const signatures = indices(included).map((member) => votes.get(member)!.signature);
     const [ballot] = votes.values();
     return frame({ type: "votes", ...ballot, have, included, signatures });
-  }
-
-  private membersFor({ given, wants }: Peer): bigint {
-    return given > 0 ? ~0n : wants.members | this.own;
-  }
-
-  private sendHeartbeats(peer: Peer, all: Heartbeat[], members = this.membersFor(peer)) {
-    const { set } = this.node.consensus;
-    // No Wants can name an incoming key, so its calls go to all.
-    const due = all.filter(({ key }) => !set.has(key) || members & set.bitsOf([key]));
-    while (due.length > 0 && peer.status.round > 0 && peer.allowance.wantedBytes > 0) {
-      const message = frame({ type: "heartbeats", heartbeats: due.splice(0, 1000) });
-      peer.allowance.wantedBytes -= byteLength(message.frames);
-      peer.send(message);
-    }
   }
 }

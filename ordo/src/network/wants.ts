@@ -111,16 +111,13 @@ export class Wants {
     return lagsInBlocks || lagsInVotes;
   }
 
-  /** N8: while finality lags, each peer in turn is asked for the heartbeats that are not held. */
+  /** N8: an earlier release sends only those that are wanted, so while finality lags each follower is asked in turn. */
   private unheard(peer: Peer): Buffer {
     const { isStalled, heartbeats, set, clock, slots } = this.node.consensus;
     if (!isStalled && (!clock.hasStoodFor(STALL_UNITS) || heartbeats.byMember.size === 0))
       return EMPTY;
-    if (
-      [...this.peers.connected][Math.floor(clock.timer / slots.T) % this.peers.connected.size] !==
-      peer
-    )
-      return EMPTY;
+    const followers = [...this.peers.connected].filter(isSource);
+    if (followers[Math.floor(clock.timer / slots.T) % followers.length] !== peer) return EMPTY;
     const unheard = set.keys.filter((key) => !heartbeats.byMember.has(key));
     return toBitmap(set.bitsOf(unheard), set.keys.length);
   }
