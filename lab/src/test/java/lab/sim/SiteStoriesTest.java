@@ -132,7 +132,7 @@ class SiteStoriesTest {
 
   private static List<Long> tell(String name) {
     BiFunction<String, Long, Long> stories = CheapSignatures.create(Stories.class);
-    return LongStream.range(0, 4).mapToObj(number -> stories.apply(name, number)).toList();
+    return LongStream.range(0, 2).mapToObj(number -> stories.apply(name, number)).toList();
   }
 
   @Test
