@@ -43,9 +43,8 @@ final class DrawnSets implements Rules {
     this.scenario = scenario;
     this.seeds = Stream.generate(() -> dice.hash().toBytes()).limit(scenario.validators()).toList();
     this.keys = seeds.stream().map(Signer::keyOf).toList();
-    int keysEach = scenario.has(Fault.SITES) ? dice.oneOf(3, 5, 17, 30, 66) : 1;
     for (int i = 0; i < keys.size(); i++) {
-      int more = scenario.roles().get(i) == Scenario.Role.SOUND ? keysEach - 1 : 0;
+      int more = scenario.roles().get(i) == Scenario.Role.SOUND ? scenario.keysEach() - 1 : 0;
       Stream<byte[]> others = Stream.generate(() -> dice.hash().toBytes()).limit(more);
       allSeeds.add(Stream.concat(Stream.of(seeds.get(i)), others).toList());
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param changeEvery a block whose number is a multiple of this is a change block, or ends an
  *     epoch; 0 for none
  * @param encodes whether messages cross the wires as bytes, which is slower
+ * @param keysEach how many keys each sound validator has
  */
 record Scenario(
     ChainParams params,
@@ -31,7 +32,13 @@ record Scenario(
     int maxPeers,
     int validatorPeers,
     boolean discovery,
-    boolean encodes) {
+    boolean encodes,
+    int keysEach) {
+
+  /** With one key for each validator. */
+  Scenario(ChainParams params, List<Role> roles, int validators, int smallestSet, int changeEvery, int faultySlots, List<Fault> faults, int maxPeers, int validatorPeers, boolean discovery, boolean encodes) {
+    this(params, roles, validators, smallestSet, changeEvery, faultySlots, faults, maxPeers, validatorPeers, discovery, encodes, 1);
+  }
 
   private static final List<Fault> LIARS =
       List.of(Fault.MANY_HOPS, Fault.STRANGERS, Fault.TRAITORS);
@@ -100,7 +107,8 @@ record Scenario(
         maxPeers,
         validatorPeers,
         discovery,
-        encodes);
+        encodes,
+ keysEach);
   }
 
   /**
@@ -128,7 +136,8 @@ record Scenario(
         25,
         10,
         false,
-        encodes);
+        encodes,
+ keysEach);
   }
 
   /** Every fiftieth run has sites, unless its faults are named. It takes no throw of the dice. */
@@ -299,7 +308,8 @@ record Scenario(
         25,
         10,
         false,
-        dice.percent(10));
+        dice.percent(10),
+        dice.oneOf(3, 5, 5, 17, 17, 66));
   }
 
   private static List<Role> roles(Dice dice, List<Fault> faults, int validators, int tolerated) {

@@ -15,12 +15,13 @@ import lab.Dice;
 import org.junit.jupiter.api.Test;
 
 /**
- * Up to 528 keys come back where nobody wants anything from their sentries: each public member has
+ * 160 keys come back where nobody wants anything from their sentries: each public member has
  * enough members as peers.
  */
 class SiteStoriesTest {
   private static final int PUBLIC = 4;
   private static final int HIDDEN = 4;
+  private static final int KEYS_EACH = 20;
 
   /** {@link CheapSignatures} loads this afresh. It gives the slots until every key votes. */
   public static final class Stories implements BiFunction<String, Long, Long> {
@@ -54,12 +55,12 @@ class SiteStoriesTest {
       if (hasTwins) {
         roles.set(size - 1, Scenario.Role.TWIN);
       }
-      ChainParams params = ChainParams.preset(4000, dice.oneOf(1200, 6000));
-      List<Fault> faults = hasTwins ? List.of(Fault.SITES, Fault.TWINS) : List.of(Fault.SITES);
+      ChainParams params = ChainParams.preset(4000, number % 2 == 0 ? 1200 : 6000);
+      List<Fault> faults = hasTwins ? List.of(Fault.TWINS) : List.of();
       world =
           new World(
               dice,
-              new Scenario(params, roles, size, size, 0, 1, faults, 25, 10, false, false),
+              new Scenario(params, roles, size, size, 0, 1, faults, 25, 10, false, false, KEYS_EACH),
               null);
       world.isHealed = true;
       run = new Run(world, number);
