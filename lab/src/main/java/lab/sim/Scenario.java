@@ -36,8 +36,31 @@ record Scenario(
     int keysEach) {
 
   /** With one key for each validator. */
-  Scenario(ChainParams params, List<Role> roles, int validators, int smallestSet, int changeEvery, int faultySlots, List<Fault> faults, int maxPeers, int validatorPeers, boolean discovery, boolean encodes) {
-    this(params, roles, validators, smallestSet, changeEvery, faultySlots, faults, maxPeers, validatorPeers, discovery, encodes, 1);
+  Scenario(
+      ChainParams params,
+      List<Role> roles,
+      int validators,
+      int smallestSet,
+      int changeEvery,
+      int faultySlots,
+      List<Fault> faults,
+      int maxPeers,
+      int validatorPeers,
+      boolean discovery,
+      boolean encodes) {
+    this(
+        params,
+        roles,
+        validators,
+        smallestSet,
+        changeEvery,
+        faultySlots,
+        faults,
+        maxPeers,
+        validatorPeers,
+        discovery,
+        encodes,
+        1);
   }
 
   private static final List<Fault> LIARS =
@@ -108,7 +131,7 @@ record Scenario(
         validatorPeers,
         discovery,
         encodes,
- keysEach);
+        keysEach);
   }
 
   /**
@@ -137,7 +160,7 @@ record Scenario(
         10,
         false,
         encodes,
- keysEach);
+        keysEach);
   }
 
   /** Every fiftieth run has sites, unless its faults are named. It takes no throw of the dice. */

@@ -15,8 +15,8 @@ import lab.Dice;
 import org.junit.jupiter.api.Test;
 
 /**
- * 160 keys come back where nobody wants anything from their sentries: each public member has
- * enough members as peers.
+ * 160 keys come back where nobody wants anything from their sentries: each public member has enough
+ * members as peers.
  */
 class SiteStoriesTest {
   private static final int PUBLIC = 4;
@@ -60,7 +60,8 @@ class SiteStoriesTest {
       world =
           new World(
               dice,
-              new Scenario(params, roles, size, size, 0, 1, faults, 25, 10, false, false, KEYS_EACH),
+              new Scenario(
+                  params, roles, size, size, 0, 1, faults, 25, 10, false, false, KEYS_EACH),
               null);
       world.isHealed = true;
       run = new Run(world, number);
