@@ -75,7 +75,7 @@ public final class HeartbeatGossip {
   }
 
   public void setChanged() {
-    recent.keySet().removeIf(key -> !context.currentSet().contains(key));
+    recent.clear();
   }
 
   public void advance() {
