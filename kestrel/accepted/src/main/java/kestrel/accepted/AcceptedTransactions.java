@@ -1,6 +1,7 @@
 package kestrel.accepted;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import kestrel.accepted.SavedTransaction.SenderNonce;
@@ -52,8 +53,9 @@ public final class AcceptedTransactions {
     this.listener = listener;
     this.records = new Records(pool, waitLimit, listener);
     this.acceptance = new Acceptance(pool, records, limits);
-    this.busyCheck = new BusyCheck(pool, records, waitLimit);
-    pool.setFollower(new RecordUpkeep(records, waitLimit));
+    UsualTip usualTip = new UsualTip();
+    this.busyCheck = new BusyCheck(pool, records, waitLimit, usualTip);
+    pool.setFollower(new RecordUpkeep(records, waitLimit, usualTip));
   }
 
   public TransactionPool pool() {
@@ -151,6 +153,11 @@ public final class AcceptedTransactions {
     }
   }
 
+  /** N15.5: what is kept for none of these becomes this node's own. */
+  public void adoptAllBut(Set<CopyName> present) {
+    pool.runLocked(() -> new Adoption(records, pool.head()).ofAllBut(present));
+  }
+
   /** All that a restart must not lose, oldest first. */
   public List<SavedTransaction> toSave() {
     return pool.locked(
@@ -186,7 +193,7 @@ public final class AcceptedTransactions {
 
   /** How many are ready, or in a block of the head's chain that is not final (R5.1). */
   public long backlog() {
-    return pool.locked(waitLimit::backlog);
+    return pool.locked(waitLimit.backlog::transactions);
   }
 
   /**
