@@ -11,6 +11,9 @@ import kestrel.protocol.block.Transaction;
 final class Punctuality {
   private static final int MAX_LAG_SLOTS = 2;
 
+  /** B8's {@code RETURNING}. */
+  private static final int RETURNING_SLOTS = 7;
+
   /** A transaction may just miss one honest author's block, and be on its way during another. */
   private static final int MAX_BLOCKS_MISSED = 2;
 
@@ -30,7 +33,9 @@ final class Punctuality {
   void watch() {
     world.agenda.runUntil(Math.max(world.params.genesisMillis(), 1000) + world.slots(3));
     run.await("keys vote again", sound, Run::isBackAtWork);
-    world.agenda.runUntil(world.agenda.now() + world.slots(MAX_LAG_SLOTS));
+    // B8 puts a key that was silent behind a liar for so long, and here only turn 0 authors.
+    boolean liarsGoFirst = world.params.genesisMillis() == 0 && world.params.widthMillis() >= world.params.slotMillis();
+    world.agenda.runUntil(world.agenda.now() + world.slots(liarsGoFirst ? RETURNING_SLOTS : MAX_LAG_SLOTS));
     if (world.params.genesisMillis() == 0) {
       // Keys that started silent have left blocks to finalize, perhaps each by another set.
       long untilMillis = world.agenda.now() + world.slots(MAX_LAG_SLOTS + run.changesPiledUp());
