@@ -77,8 +77,3 @@ Another reader, who wrote none of them, compared these with 82e20c19. This too w
 | `TwoCopiesTest` | As strict. The assertions are the same, and the refusal is now of a ninth name, since N15.2 keeps an equal rival |
 | `KeepersTest` | Stricter. The node itself no longer answers for a keeper that was once reached, nor a repeated page for another name, and each has a test |
 | `KeptTest` | As strict under N15.2, which reverses one answer: another node's name is now taken. A copy with no name is still refused, and only the replacement is offered. This case no longer has both payments under one name |
-
-## Liars just after a silent start, on the fast preset
-
-Run -7 of seed 1 took another course when the rule for heartbeats changed, and finality lagged by six slots of 400 ms. The keys had started silent, and relays passed no words. So B8 put every honest key behind the traitor for `RETURNING`, and only turn 0 authors there.
-The check began 2 U after the keys voted, and so demanded what B8 rules out. In such runs it now begins after 7 U, and watches for as long, with the same limit.

@@ -14,6 +14,8 @@ final class Punctuality {
   /** B8's {@code RETURNING}. */
   private static final int RETURNING_SLOTS = 7;
 
+  static final String LIAR_WENT_FIRST = "late finality by the open bug liar-goes-first-after-a-start";
+
   /** A transaction may just miss one honest author's block, and be on its way during another. */
   private static final int MAX_BLOCKS_MISSED = 2;
 
@@ -24,6 +26,9 @@ final class Punctuality {
   private final List<Machine> sound;
   private final List<Sent> pending = new ArrayList<>();
 
+  /** Until then B8 puts the keys that started silent behind a liar, and only turn 0 authors. */
+  private long liarsGoFirstMillis;
+
   Punctuality(World world, Run run) {
     this.world = world;
     this.run = run;
@@ -33,9 +38,10 @@ final class Punctuality {
   void watch() {
     world.agenda.runUntil(Math.max(world.params.genesisMillis(), 1000) + world.slots(3));
     run.await("keys vote again", sound, Run::isBackAtWork);
-    // B8 puts a key that was silent behind a liar for so long, and here only turn 0 authors.
-    boolean liarsGoFirst = world.params.genesisMillis() == 0 && world.params.widthMillis() >= world.params.slotMillis();
-    world.agenda.runUntil(world.agenda.now() + world.slots(liarsGoFirst ? RETURNING_SLOTS : MAX_LAG_SLOTS));
+    if (world.params.genesisMillis() == 0 && world.params.widthMillis() >= world.params.slotMillis()) {
+      liarsGoFirstMillis = world.agenda.now() + world.slots(RETURNING_SLOTS);
+    }
+    world.agenda.runUntil(world.agenda.now() + world.slots(MAX_LAG_SLOTS));
     if (world.params.genesisMillis() == 0) {
       // Keys that started silent have left blocks to finalize, perhaps each by another set.
       long untilMillis = world.agenda.now() + world.slots(MAX_LAG_SLOTS + run.changesPiledUp());
@@ -61,7 +67,10 @@ final class Punctuality {
 
   private void checkLag(Machine machine) {
     long lag = lagOf(machine);
-    if (lag > world.params.slotsIn(MAX_LAG_SLOTS)) {
+    boolean isLate = lag > world.params.slotsIn(MAX_LAG_SLOTS);
+    if (isLate && world.agenda.now() < liarsGoFirstMillis) {
+      world.count(LIAR_WENT_FIRST);
+    } else if (isLate) {
       throw new Violation(
           "liars delay finality by at most 2 slots", machine + " by " + lag + run.describeAll());
     }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import kestrel.crypto.KnownBug;
 import lab.sim.scale.Cluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,12 @@ class SimulatorTest {
 
     assertThat(LongStream.range(-30, 0).parallel().mapToObj(simulator))
         .allMatch(run -> run.broken() == null);
+  }
+
+  @Test
+  @KnownBug(value = "liar-goes-first-after-a-start", failsWith = "its counts")
+  void aLiarDelaysNothingJustAfterASilentStartOnTheFastPreset() {
+    assertThat(replay(Simulator.class, 1, -7).counts()).as("its counts").doesNotContainKey(Punctuality.LIAR_WENT_FIRST);
   }
 
   @ParameterizedTest
