@@ -14,6 +14,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ZERO_HASH } from "../src/core/codec/block.js";
 import type { Node } from "../src/node/node.js";
+import { Presence } from "../src/rpc/presence.js";
 import { RpcServer } from "../src/rpc/server.js";
 import { Waits } from "../src/rpc/waits.js";
 import { SHARES } from "../src/steps.js";
@@ -125,7 +126,8 @@ test("one address cannot use up the waits for blocks", async () => {
   const node = new EventEmitter();
   const waits = new Waits(node as unknown as Node);
   const waiting = [];
-  while (waits.haveRoomFor("flood")) waiting.push(waits.forBlock("flood", () => true, 60_000));
+  const client = { origin: "flood", presence: new Presence() };
+  while (waits.haveRoomFor("flood")) waiting.push(waits.forBlock(client, () => true, 60_000));
   assert.ok(waits.haveRoomFor("indexer"));
   node.emit("head");
   await Promise.all(waiting);

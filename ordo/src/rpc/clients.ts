@@ -9,6 +9,7 @@ import { Intake } from "../intake.js";
 import { originOf } from "../network/addresses.js";
 import { ALL_PLACES } from "../node/open-files.js";
 import { report } from "../report.js";
+import { Presence } from "./presence.js";
 import { FairQueue, inSlices, SHARES, type Steps } from "../steps.js";
 
 /** Of one address, for sharing its time. */
@@ -53,6 +54,7 @@ interface Job {
 export class Client {
   readonly origin: string;
   readonly intake: Intake;
+  readonly presence = new Presence();
   /** Shared by the clients of one origin. */
   turns = new FairQueue(REMEMBERED_CONNECTIONS);
   /** Of its jobs, and of answers and notices that wait (R5). */
@@ -238,6 +240,7 @@ export class Clients {
     this.all.set(client.intake, client);
     socket.on("close", () => {
       this.all.delete(client.intake);
+      client.presence.end();
       this.aheadBytes -= client.aheadBytes;
     });
     if (this.all.size > this.maxConnections) {

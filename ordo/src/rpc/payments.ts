@@ -7,6 +7,7 @@ import { toHex, tryDecode } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
+import type { Presence } from "./presence.js";
 import type { Submitted } from "./submitted.js";
 import { Postponed, Suspended, type Waits } from "./waits.js";
 
@@ -55,6 +56,7 @@ export interface Connection {
 export interface Attempt {
   readonly connection: Connection;
   readonly waits: Waits;
+  readonly client: { readonly presence: Presence };
   /** Set if it has waited already. */
   readonly postponed?: Postponed;
   /** For how long its request waited for its first turn, if many others still wait. */
@@ -132,7 +134,7 @@ export function invalid(
   const mayWait = reason !== "stale" && (slots.perUnit > 1 || LASTING_REASONS.includes(reason));
   if (mayChange && mayWait && !isHeadOld && attempt && refusedInSlot === undefined) {
     const isSure = () => node.told.finalized.slot >= slot;
-    return new Postponed(attempt.waits.until(isSure, 2 * slots.U), slot);
+    return new Postponed(attempt.waits.until(attempt.client.presence, isSure, 2 * slots.U), slot);
   }
   return new RpcError(mayChange || isHeadOld ? "behind" : "invalid", reason);
 }

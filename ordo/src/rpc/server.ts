@@ -123,7 +123,7 @@ function asHandler([name, method]: [string, Methods[string]]): [string, Handler]
       if (!(error instanceof Lacking)) throw error;
       const leftMillis = cameMillis + BLOCK_MILLIS - performance.now();
       if (leftMillis <= 0 || !waits.haveRoomFor(client.origin)) return error.giveUp();
-      throw new Postponed(waits.forBlock(client.origin, error.hasCome, leftMillis));
+      throw new Postponed(waits.forBlock(client, error.hasCome, leftMillis));
     }
   }
   return [name, handler];
@@ -160,7 +160,9 @@ function patient({ consensus }: Node, name: string, handler: Handler): Handler {
       const isTooSoon = error instanceof RpcError && error.kind === "catchingUp";
       if (!isTooSoon || !isListed || !session || batch) throw error;
       if (!postponed)
-        throw new Postponed(waits.until(() => consensus.answersClients, CATCH_UP_MILLIS));
+        throw new Postponed(
+          waits.until(client.presence, () => consensus.answersClients, CATCH_UP_MILLIS),
+        );
       client.socket.destroy();
     }
   };
@@ -343,12 +345,13 @@ class Listener {
       if (!Array.isArray(list)) throw new RpcError("params", "expected a list");
       const given = list.map((param) => param ?? undefined);
       const result = yield* resultOf(handler(given, caller, reply));
-      return result instanceof Promise ? result.then(succeed, fail) : succeed(result);
+      if (!(result instanceof Promise)) return succeed(result);
+      return caller.client.presence.whileHere(result).then(succeed, fail);
     } catch (error) {
       if (!(error instanceof Postponed)) return fail(error);
       const again = this.counting(request, { ...caller, postponed: error }, reply);
       const { client } = caller;
-      const answer = error.waitOut(client.socket).then(async () => await client.takeAgain(again));
+      const answer = error.waitOut(client.presence).then(async () => await client.takeAgain(again));
       yield POSTPONED_BYTES;
       return answer;
     }

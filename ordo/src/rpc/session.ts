@@ -81,7 +81,8 @@ export class Session {
       attempt,
       notifying,
       notify: (result, isLast) => client.takeNotification(notifying(result, isLast)),
-      opensAfter: (condition) => void (answer = condition.then(() => id, refuse)),
+      opensAfter: (condition) =>
+        void (answer = client.presence.whileHere(condition).then(() => id, refuse)),
     };
     this.subscriptions.set(id, { bytes, stop: start(subscriber, ...params) });
     client.clients.subscriptions.take(client.origin, bytes);

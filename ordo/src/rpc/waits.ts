@@ -3,6 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Room } from "../budget.js";
 import type { Node } from "../node/node.js";
+import type { Presence } from "./presence.js";
 
 const MAX_BLOCK_WAITS = 8192;
 const POLL_MILLIS = 500;
@@ -17,9 +18,9 @@ export class Postponed {
     private readonly lasts = () => false,
   ) {}
 
-  async waitOut(socket: { destroyed: boolean }): Promise<void> {
-    await this.until;
-    while (this.lasts() && !socket.destroyed) await sleep(POLL_MILLIS, undefined, { ref: false });
+  async waitOut(presence: Presence): Promise<void> {
+    await presence.whileHere(this.until);
+    while (this.lasts()) await presence.whileHere(sleep(POLL_MILLIS, undefined, { ref: false }));
   }
 }
 
@@ -57,22 +58,28 @@ export class Waits {
     return this.room.fits(origin, 1);
   }
 
-  async forBlock(origin: string, hasCome: () => boolean, millis: number): Promise<void> {
+  async forBlock(
+    { origin, presence }: { origin: string; presence: Presence },
+    hasCome: () => boolean,
+    millis: number,
+  ): Promise<void> {
     this.room.take(origin, 1);
-    await this.until(hasCome, millis);
+    await this.until(presence, hasCome, millis);
     this.room.take(origin, -1);
   }
 
-  /** Settles once the head or F has moved so that this holds, or else after so long. */
-  until(holds: () => boolean, millis: number): Promise<void> {
+  /** Settles once the head or F has moved so that this holds, or the client has gone, or else after so long. */
+  until(presence: Presence, holds: () => boolean, millis: number): Promise<void> {
     return new Promise((resolve) => {
       const end = () => {
         clearTimeout(timer);
         this.checks.delete(check);
+        forget();
         resolve();
       };
       const check = () => holds() && end();
       const timer = setTimeout(end, millis).unref();
+      const forget = presence.atEnd(end);
       this.checks.add(check);
     });
   }
