@@ -35,9 +35,14 @@ function stuckNode(data: string, waitsFor: string) {
       },
     },
     on() {},
+    chain: {},
     recall: { hold: waitsFor === "a recall" ? never : undefined },
     pool: { status: () => "future" },
-    accepted: { on() {}, accept: () => ({ hash: ZERO_HASH }), table: { byHash: new Map() } },
+    accepted: {
+      on() {},
+      accept: () => ({ hash: ZERO_HASH }),
+      table: { byHash: new Map([[ZERO_HASH, {}]]) },
+    },
     seeking: { isSufficient: true, confirm: () => never },
   };
   return node;
