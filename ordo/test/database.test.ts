@@ -218,3 +218,36 @@ function stopMocking(context: TestContext): void {
   context.mock.restoreAll();
   syncBuiltinESMExports();
 }
+
+/** Loaded before a process starts. Every `readdir` of a folder in which LevelDB recovers fails. */
+const FAILING_LISTING = `
+  #include <dirent.h>
+  #include <dlfcn.h>
+  #include <errno.h>
+  #include <fnmatch.h>
+  #include <stdio.h>
+  #include <unistd.h>
+  extern "C" dirent *readdir(DIR *folder) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", dirfd(folder));
+    if (readlink(link, path, sizeof path - 1) > 0 && !fnmatch("*/opening-??????", path, 0)) {
+      errno = EIO;
+      return nullptr;
+    }
+    return ((dirent *(*)(DIR *)) dlsym(RTLD_NEXT, "readdir"))(folder);
+  }`;
+
+test("a listing that fails within LevelDB is not taken for missing files", async (context) => {
+  const { folder, assertWhole } = await stored(context);
+  const LD_PRELOAD = `${folder}.so`;
+  context.after(() => fs.rmSync(LD_PRELOAD));
+  const flags = ["-x", "c++", "-shared", "-fPIC", "-o", LD_PRELOAD, "-"];
+  assert.equal(spawnSync("g++", flags, { input: FAILING_LISTING }).status, 0);
+  const script = `
+    const { Database } = await import("${new URL("../src/chain/database.js", import.meta.url)}");
+    await Database.open(process.argv[1], true, "Advice").catch((it) => console.log(it.message));`;
+  const args = ["--input-type=module", "-e", script, folder];
+  const { stdout } = spawnSync(process.execPath, args, { env: { LD_PRELOAD }, encoding: "utf8" });
+  assert.match(stdout, /cannot use the database .* IO error/);
+  await assertWhole();
+});
