@@ -459,9 +459,13 @@ test("with short slots, a refusal waits for F of the slot in which it came (R3.1
     consensus: { slots, clock: { slot: 0, finalityAge: 0 } },
   };
   let isOver = () => true;
-  const waits = { until: async (holds: () => boolean) => void (isOver = holds) };
+  const waits = { until: async (_: unknown, holds: () => boolean) => void (isOver = holds) };
   const refuse = (postponed?: Postponed) =>
-    invalid(node as unknown as Node, "fee", undefined, { waits, postponed } as unknown as Attempt);
+    invalid(node as unknown as Node, "fee", undefined, {
+      waits,
+      postponed,
+      client: {},
+    } as unknown as Attempt);
   // An earlier wait, for an inquiry, does not count.
   const postponed = refuse(new Postponed(Promise.resolve()));
   assert.ok(postponed instanceof Postponed);

@@ -163,6 +163,8 @@ test("history trust raises the term above the stored blocks, and the key is admi
   assert.equal(node.command("history", "trust").status, 0);
   const file = join(node.folder, "history.json");
   for (const verb of ["export", "import"]) node.command("history", verb, "--file", file);
+  // A node's own export wakes its key as untrusted (S11).
+  assert.equal(node.command("history", "trust").status, 0);
   const [{ term }] = JSON.parse(readFileSync(file, "utf8")).logs;
   assert.ok(baseOf(term) >= finalized.number - 1);
   assert.equal(term, termAbove(baseOf(term) + 1));
