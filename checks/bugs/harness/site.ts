@@ -19,6 +19,8 @@ interface SiteOptions {
   validators?: number;
   accounts?: number;
   slotMillis?: number;
+  /** Until slot 0. */
+  leadMillis?: number;
   /** The rest of a preset, which may give the slot too. */
   preset?: Partial<typeof PRESET & typeof FAST>;
   /** What genesis holds besides the payers' money. */
@@ -54,7 +56,11 @@ export class Site {
       Array.from({ length }, (_, index) => person(`${role} ${index}`));
     const [members, payers] = [people("validator", validators), people("payer", accounts)];
     const balances = payers.map(({ id }) => account(id, FUNDS));
-    const clock = { genesisMillis: Date.now() + LEAD_MILLIS, slotMillis, ...preset };
+    const clock = {
+      genesisMillis: Date.now() + (options.leadMillis ?? LEAD_MILLIS),
+      slotMillis,
+      ...preset,
+    };
     const pairs = [...balances, ...(state?.(members, payers) ?? [])];
     const { file, hash } = await makeGenesis(members, pairs, clock);
 
