@@ -4,6 +4,7 @@ import { parseArgs } from "node:util";
 import { conform } from "./conform/target.js";
 import { LocalFault } from "./disk.js";
 import {
+  exportLogs,
   init,
   moveAccepted,
   printIdentity,
@@ -86,13 +87,7 @@ async function main(): Promise<void> {
     case "identity":
       return printIdentity(config());
     case "history export":
-      return withLogs(config(), (logs) =>
-        logs.exportTo(
-          required("file"),
-          values.for,
-          values.key?.map((key) => key.toLowerCase()),
-        ),
-      );
+      return exportLogs(config(), required("file"), values.for, values.key);
     case "history import":
       return withLogs(config(), (logs) => logs.importFrom(required("file")));
     case "history trust":

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { parse, stringify } from "smol-toml";
@@ -189,4 +189,15 @@ test("history trust fails if every key was exported, and names the way back", (c
   node.command("history", "export", "--file", join(node.folder, "history.json"));
   const { status, stderr } = node.command("history", "trust");
   assert.deepEqual([status, stderr.includes("history import")], [1, true]);
+});
+
+test("history export refuses a data folder with no log, and makes none", (context) => {
+  const node = testnet(context, 1).add([0]);
+  const file = join(node.folder, "history.json");
+  const { status, stderr } = node.command("history", "export", "--file", file);
+  assert.match(stderr, /has no signing log/);
+  assert.deepEqual(
+    [status, existsSync(file), existsSync(join(node.folder, "data"))],
+    [1, false, false],
+  );
 });

@@ -174,6 +174,14 @@ export async function withLogs(config: Config, action: (logs: SigningFolder) => 
   await signing.close();
 }
 
+/** S11. An export from a wrong folder would say that a key has stopped, while it votes on. */
+export async function exportLogs(config: Config, file: string, purpose?: string, keys?: string[]) {
+  if (config.pairs.length > 0 && !SigningFolder.hasLogs(join(config.data, "signing")))
+    throw new Error(`${config.data} has no signing log. Is it the node's data folder?`);
+  const named = keys?.map((key) => key.toLowerCase());
+  return withLogs(config, (logs) => logs.exportTo(file, purpose, named));
+}
+
 /** S10 */
 export async function trustLogs(config: Config, logs: SigningFolder): Promise<void> {
   if (logs.own.every(({ retired }) => retired)) {

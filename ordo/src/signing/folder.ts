@@ -4,7 +4,7 @@ import { ClassicLevel } from "classic-level";
 import { join } from "node:path";
 import { openEmpty } from "../chain/recovery.js";
 import type { Hash, Key } from "../core/codec/block.js";
-import { ensurePlainFile, ifIntact, makeFolder, readIfPresent } from "../disk.js";
+import { ensurePlainFile, ifIntact, isPresent, makeFolder, readIfPresent } from "../disk.js";
 import { exportFile, readText, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
@@ -14,6 +14,7 @@ import { movesIn, type Moves } from "./moves.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
 
 const FORMAT = "tessera-history-1";
+const LOGS = "logs";
 
 export interface History {
   format: string;
@@ -74,9 +75,13 @@ export class SigningFolder {
     private readonly options: FolderOptions,
     private readonly lock: ClassicLevel,
   ) {
-    this.file = join(options.folder, "logs");
+    this.file = join(options.folder, LOGS);
     this.bundle = new Bundle(join(options.folder, `${options.genesis.slice(2, 18)}-running`));
     this.mirrors = new Mirrors(options);
+  }
+
+  static hasLogs(folder: string): boolean {
+    return isPresent(join(folder, LOGS));
   }
 
   /** Locks the folder, loads or creates each key's log, and applies S10. */
