@@ -46,7 +46,7 @@ public final class WaitLimit {
 
   private static final AgedPlaces NOTHING = new AgedPlaces();
 
-  final Backlog backlog;
+  final NetworkBacklog backlog;
 
   private final ChainParams params;
   private final LongSupplier wallMillis;
@@ -72,7 +72,7 @@ public final class WaitLimit {
     this.params = params;
     this.wallMillis = wallMillis;
     this.refuses = refuses;
-    this.backlog = new Backlog(params);
+    this.backlog = new NetworkBacklog(params);
     this.soonMillis = SOON_UNITS * params.unitMillis() + SOON_SLOTS * params.slotMillis();
     this.lateMillis = soonMillis + MARGIN_SLOTS * params.slotMillis();
   }

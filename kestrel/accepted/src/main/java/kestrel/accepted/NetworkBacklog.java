@@ -14,7 +14,7 @@ import kestrel.txpool.PooledTransaction;
  * so that a heavy or long transaction stands for as many transfers as it keeps out of a block. The
  * pool's lock guards it.
  */
-final class Backlog {
+final class NetworkBacklog {
   /** Any network carries so many places in U, so a slow one cannot starve itself of work. */
   private static final int LEAST_PACE = 2_048;
 
@@ -43,7 +43,7 @@ final class Backlog {
   private long transactions;
   private double bestPace;
 
-  Backlog(ChainParams params) {
+  NetworkBacklog(ChainParams params) {
     this.params = params;
     this.pace = new Pace(params);
   }
