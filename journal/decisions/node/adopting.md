@@ -15,4 +15,4 @@ An adopted transaction is simply the keeper's own. So seeking, listing and recal
 **Only the leader is adopted.** A node's own transactions lead before the others, so adopting a replaced one would undo its replacement.
 
 **Copies can multiply.** When a connection ends, the node seeks another keeper, and the old keeper adopts and seeks one too. A transaction with an era soon ends. One without, behind a gap that nobody fills, would spread with each lost connection, until it filled the rooms that honest nodes have at their keepers. So a node adopts such ones only while its own take less than 256 KiB.
-A stranger can use that up, and the node is then as it was before this rule, for those without an era alone.
+A stranger or [a long run of payouts](../../bugs/open/adoption-leaves-payouts-one-copy.md) can use that up, and the node is then as it was before this rule, for those without an era alone.

@@ -14,7 +14,8 @@ final class Punctuality {
   /** B8's {@code RETURNING}. */
   private static final int RETURNING_SLOTS = 7;
 
-  static final String LIAR_WENT_FIRST = "late finality by the open bug liar-goes-first-after-a-start";
+  static final String LIAR_WENT_FIRST =
+      "late finality by the open bug liar-goes-first-after-a-start";
 
   /** A transaction may just miss one honest author's block, and be on its way during another. */
   private static final int MAX_BLOCKS_MISSED = 2;
@@ -38,7 +39,8 @@ final class Punctuality {
   void watch() {
     world.agenda.runUntil(Math.max(world.params.genesisMillis(), 1000) + world.slots(3));
     run.await("keys vote again", sound, Run::isBackAtWork);
-    if (world.params.genesisMillis() == 0 && world.params.widthMillis() >= world.params.slotMillis()) {
+    if (world.params.genesisMillis() == 0
+        && world.params.widthMillis() >= world.params.slotMillis()) {
       liarsGoFirstMillis = world.agenda.now() + world.slots(RETURNING_SLOTS);
     }
     world.agenda.runUntil(world.agenda.now() + world.slots(MAX_LAG_SLOTS));

@@ -74,7 +74,9 @@ class SimulatorTest {
   @Test
   @KnownBug(value = "liar-goes-first-after-a-start", failsWith = "its counts")
   void aLiarDelaysNothingJustAfterASilentStartOnTheFastPreset() {
-    assertThat(replay(Simulator.class, 1, -7).counts()).as("its counts").doesNotContainKey(Punctuality.LIAR_WENT_FIRST);
+    assertThat(replay(Simulator.class, 1, -7).counts())
+        .as("its counts")
+        .doesNotContainKey(Punctuality.LIAR_WENT_FIRST);
   }
 
   @ParameterizedTest

@@ -93,7 +93,9 @@ public final class DirectClient {
     String call = new String(requestOf(method, params), UTF_8);
     Exchange exchange =
         session.begin(("[" + String.join(",", nCopies(calls, call)) + "]").getBytes(UTF_8));
-    assertThat(exchange.step() && exchange.step()).isTrue();
+    for (int step = 0; step < 2; step++) {
+      assertThat(exchange.step()).isTrue();
+    }
     hangUp();
   }
 
