@@ -23,6 +23,7 @@ import { ifIntact, withChecksum } from "../src/disk.js";
 import { RoundsStore } from "../src/signing/rounds.js";
 import { SigningFolder } from "../src/signing/folder.js";
 import type { SigningLog } from "../src/core/signing/log.js";
+import type { Json } from "./process.js";
 import { member } from "./testnet.js";
 import { Mirrors, type FolderOptions } from "../src/signing/mirrors.js";
 
@@ -714,4 +715,28 @@ test("a return that is cut short before the mirror is written can be repeated", 
   });
   const { retired, trusted } = await first.run((logs) => logs.importFrom(second.file));
   assert.deepEqual([retired, trusted], [false, true]);
+});
+
+test("an export that is cut short between two keys' mirrors is repeated with all trusted", async (context) => {
+  const { run, file } = await machine(context);
+  const all = { keys: [key, member(1).key] };
+  await run((logs) => logs.setTrust(true), all);
+  await run(async (logs) => {
+    logs.close = () => logs["lock"].close();
+    const mirrors = logs["mirrors"];
+    const write = mirrors.write.bind(mirrors);
+    mirrors.write = (due) =>
+      write(due.slice(0, 1)).then(() => Promise.reject(new Error("a crash")));
+    await assert.rejects(logs.exportTo(file), /a crash/);
+  }, all);
+  await run(async (logs) => {
+    await logs.exportTo(file);
+    assert.ok(all.keys.every((it) => logs["mirrors"].read(it)?.log.retired));
+  }, all);
+  const { logs, ...rest } = JSON.parse(readFileSync(file, "utf8"));
+  assert.deepEqual(
+    logs.map((it: Json) => `${it.trusted} ${it.moves}`),
+    ["true 1", "true 1"],
+  );
+  assert.deepEqual(Object.keys(rest), ["format", "genesis"]);
 });

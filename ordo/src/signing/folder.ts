@@ -62,6 +62,8 @@ export class SigningFolder {
   /** Also those of keys that the node no longer has, which are kept as they are. */
   private readonly logs = new Map<Key, SigningLog>();
   private readonly moves = new Map<Key, Partial<Moves>>();
+  /** The keys of an export that has begun, until all are retired. */
+  private retiring: Key[] = [];
   private readonly mirrors: Mirrors;
   /** Only this says what is trusted or retired. What was signed since it was written is in the bundle. */
   private readonly file: string;
@@ -128,14 +130,18 @@ export class SigningFolder {
     }
     await this.saveLogs();
     await Promise.all([this.bundle.remove(), this.mirrors.write(due, { isOpening: true })]);
+    if (this.retiring.length > 0) await this.retire();
   }
 
   private async readLogs(): Promise<[SigningLog, Partial<Moves>][]> {
     const stored = await readIfPresent(this.file);
     if (!stored) return [];
     const text = ifIntact(FORMAT, stored)?.toString();
-    if (text) return parseHistory(text, this.options.genesis, this.file);
-    throw new Error(`${this.file} is corrupt. Delete it, and the keys will rejoin as untrusted`);
+    if (!text)
+      throw new Error(`${this.file} is corrupt. Delete it, and the keys will rejoin as untrusted`);
+    const logs = parseHistory(text, this.options.genesis, this.file);
+    this.retiring = (JSON.parse(text) as { retiring?: Key[] }).retiring ?? [];
+    return logs;
   }
 
   log(key: Key): SigningLog {
@@ -185,7 +191,7 @@ export class SigningFolder {
 
   /** All keys share one file, so twenty keys cost one write. Gives the node's own, as saved. */
   private async saveLogs(): Promise<LogJson[]> {
-    const text = JSON.stringify(this.withMoves(this.logs.values()));
+    const text = JSON.stringify({ ...this.withMoves(this.logs.values()), retiring: this.retiring });
     // A log may change during the wait, and no mirror may be ahead of what was saved.
     const copies = this.own.map((log) => log.toJSON());
     this.keysAtWork = new Set(copies.filter(isAtWork).map(({ key }) => key));
@@ -201,24 +207,32 @@ export class SigningFolder {
     if (unknown !== undefined) throw new Error(`${unknown} is not one of this node's keys`);
     const purpose = stated ?? (keys ? "history export --key" : "");
     const logs = this.own.filter(({ key }) => keys?.includes(key) ?? true);
-    const due = logs.filter((log) => !log.retired && !this.standsBack(log));
     const isRepeat = logs.every(({ retired }) => retired);
     for (const { key, retired } of isRepeat ? [] : logs) {
       const { retired_for, moves } = this.movesOf(key);
       if (!retired) this.moves.set(key, { retired_for: purpose, moves: moves + 1 });
       else if (retired_for === purpose) this.moves.set(key, { retired_for: null, moves });
     }
-    // The mirror's word alone retires a log, so its purpose must be durable before that.
+    // A mirror's word alone retires its log, so the purpose, and which keys go together, come first.
+    this.retiring = logs.map(({ key }) => key);
     await this.saveLogs();
-    for (const log of logs) log.retired = true;
-    await this.mirrors.write(due.map((log) => log.toJSON()));
-    await this.saveLogs();
+    await this.retire();
     const exported = this.withMoves(logs);
     for (const log of exported.logs.filter(({ retired_for }) => retired_for !== purpose)) {
       log.trusted = false;
       report(`${log.key} was retired by another export, so ${path} gives it as not trusted`);
     }
     await exportFile(path, JSON.stringify(exported, null, 2));
+  }
+
+  /** The mirrors are written one by one, so the next opening finishes what a crash has cut short. */
+  private async retire(): Promise<void> {
+    const logs = this.retiring.map((key) => this.log(key));
+    const due = logs.filter((log) => !log.retired && !this.standsBack(log));
+    for (const log of logs) log.retired = true;
+    await this.mirrors.write(due.map((log) => log.toJSON()));
+    this.retiring = [];
+    await this.saveLogs();
   }
 
   async importFrom(path: string): Promise<void> {
