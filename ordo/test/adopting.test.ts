@@ -11,14 +11,14 @@ import { newPool, transaction } from "./toy-pool.js";
 const U = 6000;
 
 function newKeeper() {
-  const { node, accepted, consensus, disk, finalize } = newPool(10_000);
+  const { node, accepted, consensus, disk } = newPool(10_000);
   const state = Object.assign(consensus, { caughtUp: true, clock: { timer: 0 } });
   const peers = new EventEmitter();
   const adopting = new Adopting(node as never, peers as never);
   const sought: string[] = [];
   accepted.on("owned", (kept) => sought.push(String(accepted.table.read(kept)).trim()));
   return {
-    ...{ accepted, disk, finalize, state },
+    ...{ accepted, disk, state },
     /** A connection on which a node of that name asks for those copies. */
     keepFor(owner: string, ...texts: string[]) {
       const peer = { closedBy: "" };
@@ -81,11 +81,9 @@ test("only a record's leader is adopted", async () => {
   assert.deepEqual(await after(10), ["a 1 5"]);
 });
 
-test("lasting ones are put off while its own take a page, and those that expire are not", async () => {
-  const { keepFor, after, finalize } = newKeeper();
+test("lasting ones are adopted too, however many bytes they take", async () => {
+  const { keepFor, after } = newKeeper();
   const large = (text: string) => `${text} 0 0`.padEnd(2 ** 17);
   keepFor("A", large("a 1"), large("b 1"), large("c 1"), "d 1 0 64")();
-  assert.deepEqual(await after(10), ["a 1 0 0", "b 1 0 0", "d 1 0 64"]);
-  await finalize({ a: 2 }, [large("a 1")]);
-  assert.deepEqual(await after(1), ["c 1 0 0"]);
+  assert.deepEqual(await after(10), ["a 1 0 0", "b 1 0 0", "c 1 0 0", "d 1 0 64"]);
 });

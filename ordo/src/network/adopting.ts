@@ -1,11 +1,7 @@
 /** Taking the place of a node that has gone, so that what is kept for it has two copies again (N15.5). */
 
 import type { Node } from "../node/node.js";
-import type { Kept } from "../pool/kept.js";
-import { lastBlockOf } from "../pool/review.js";
-import { LIFETIME_BLOCKS } from "../pool/rooms.js";
 import { inSlices, SHARES, type Steps } from "../steps.js";
-import { PAGE_BYTES } from "./keeping.js";
 import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
@@ -22,7 +18,7 @@ export class Adopting {
   pass?: Promise<void>;
 
   constructor(
-    private readonly node: Pick<Node, "accepted" | "consensus" | "told">,
+    private readonly node: Pick<Node, "accepted" | "consensus">,
     peers: Pick<Peers, "on">,
   ) {
     peers.on("keepFor", (peer, { name }) => this.noteName(peer, name));
@@ -62,25 +58,14 @@ export class Adopting {
     const { review, table } = this.node.accepted;
     // This may begin later than it was asked for, and a name may have come since.
     this.notePresent();
-    const orphans = [];
-    let lastingBytes = 0;
-    for (const kept of table.byHash.values()) {
-      if (kept.isOwn) lastingBytes += this.isLasting(kept) ? kept.length : 0;
-      else if (!kept.owners.some((name) => this.present.has(name))) orphans.push(kept);
-    }
+    const orphans = [...table.byHash.values()].filter(
+      ({ isOwn, owners }) => !isOwn && !owners.some((name) => this.present.has(name)),
+    );
     for (const kept of orphans) {
       yield;
       if (review.hasEnded) return;
-      const isLasting = this.isLasting(kept);
-      // Such ones could otherwise go from keeper to keeper for ever.
-      if (kept.isOwn || kept.hearsay || (isLasting && lastingBytes >= PAGE_BYTES)) continue;
-      if (review.leaderOf(table.record(kept)) !== kept) continue;
-      if (isLasting) lastingBytes += kept.length;
-      this.node.accepted.adopt(kept);
+      const leads = review.leaderOf(table.record(kept)) === kept;
+      if (leads && !kept.isOwn && !kept.hearsay) this.node.accepted.adopt(kept);
     }
-  }
-
-  private isLasting(kept: Kept): boolean {
-    return lastBlockOf(kept) > this.node.told.head.number + LIFETIME_BLOCKS;
   }
 }

@@ -15,7 +15,7 @@ import type { Peers } from "./peers.js";
 /** While one peer has this much waiting, its next KeepFor is ignored. */
 const MAX_WAITING_BYTES = 2 ** 24;
 
-export const PAGE_BYTES = 2 ** 18;
+const PAGE_BYTES = 2 ** 18;
 /** Of the nonces in one KeptOf. */
 export const MAX_RUN = 256;
 

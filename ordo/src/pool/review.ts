@@ -28,7 +28,7 @@ export const isForLackOfFunds = (reason: string) => reason === "account" || reas
 const isSound = (answer: Validation | { refused: string }) =>
   !("refused" in answer) || isForLackOfFunds(answer.refused);
 
-export function lastBlockOf({ facts, endsBy = NEVER }: Kept): number {
+function lastBlockOf({ facts, endsBy = NEVER }: Kept): number {
   return facts && facts.lastBlock !== NEVER ? facts.lastBlock : endsBy;
 }
 
