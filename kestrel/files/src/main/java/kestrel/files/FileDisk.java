@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -73,13 +72,9 @@ public final class FileDisk implements Disk {
   @Override
   public byte @Nullable [] read(String name) throws IOException {
     try {
-      return Files.readAllBytes(folder.resolve(name));
+      return DurableFiles.read(folder.resolve(name));
     } catch (NoSuchFileException absent) {
       return null;
-    } catch (FileSystemException named) {
-      throw named;
-    } catch (IOException e) {
-      throw new IOException(folder.resolve(name) + ": " + e.getMessage(), e);
     }
   }
 

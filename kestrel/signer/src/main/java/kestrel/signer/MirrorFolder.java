@@ -89,12 +89,21 @@ final class MirrorFolder {
   /** Makes the change durable, and says whether it did. If not, a snapshot must take its place. */
   boolean append(byte[] change) throws IOException {
     try {
-      return own.appendIfRoom(change) && writersNames().equals(List.of(ownName));
+      return own.appendIfRoom(change) && isSurelyAlone();
     } catch (IOException e) {
       List<String> names = writersNames();
       if (names.isEmpty() || names.contains(ownName)) {
         throw e;
       }
+      return false;
+    }
+  }
+
+  /** A snapshot is always safe, so one failed listing need not stop the signing. */
+  private boolean isSurelyAlone() {
+    try {
+      return writersNames().equals(List.of(ownName));
+    } catch (IOException _) {
       return false;
     }
   }

@@ -11,6 +11,7 @@ import kestrel.files.Disk;
 import kestrel.files.FaultyReads;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.vote.VoteKind;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,13 +31,31 @@ class FailedReadsTest {
       machine.cutPower(0);
 
       FaultyReads faulty = new FaultyReads(isOfMirror ? machine.mirrorDisk : backup, reads);
-      startAndVote(isOfMirror ? backup : faulty, isOfMirror ? faulty : machine.mirrorDisk);
+      if (open(isOfMirror ? backup : faulty, isOfMirror ? faulty : machine.mirrorDisk)
+          instanceof Signer signer) {
+        signer.carryOut(prevote(2, 1));
+      }
       hasFailed = faulty.hasFailed();
 
       SigningLog log = machine.logAtStart();
       assertThat(log.trusted()).as("after %d sound reads", reads).isTrue();
       assertThat(log.votes()).contains(Machine.ballot(1, VoteKind.PREVOTE, 1));
     }
+  }
+
+  @Test
+  void oneFailedListingAfterAVoteDoesNotStopTheSigning() throws SignerException {
+    int voted = 0;
+    for (int reads = 0; reads < 20; reads++) {
+      Machine machine = Machine.trusted();
+      FaultyReads mirror = new FaultyReads(machine.mirrorDisk, reads);
+      if (open(machine.logDisk, mirror) instanceof Signer signer) {
+        signer.carryOut(prevote(1, 1));
+        assertThat(signer.hasFailed()).isFalse();
+        voted += mirror.hasFailed() ? 1 : 0;
+      }
+    }
+    assertThat(voted).isOne();
   }
 
   @Test
@@ -54,11 +73,13 @@ class FailedReadsTest {
         .satisfies(aside -> assertThat(machine.mirrorDisk.read(aside)).isEqualTo(damage));
   }
 
-  private static void startAndVote(Disk logs, Disk mirror) {
+  /** Null if the start is refused. */
+  private static @Nullable Signer open(Disk logs, Disk mirror) {
     try {
-      Signer.open(GENESIS, List.of(SEED), logs, mirror, true).carryOut(prevote(2, 1));
+      return Signer.open(GENESIS, List.of(SEED), logs, mirror, true);
     } catch (SignerException e) {
       assertThat(e).hasMessageContaining("Input/output error");
+      return null;
     }
   }
 }

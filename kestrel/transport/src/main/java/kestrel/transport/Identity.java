@@ -11,7 +11,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -79,7 +78,7 @@ public final class Identity {
     if (!Existence.isThere(file)) {
       create(file.toAbsolutePath(), randomSeed());
     }
-    return of(Files.readAllBytes(file), file);
+    return of(DurableFiles.read(file), file);
   }
 
   /**
@@ -99,7 +98,7 @@ public final class Identity {
       } catch (IOException _) {
         // An operator may keep an identity in a place that cannot be written.
       }
-    } else if (!key.equals(Files.readString(note, ISO_8859_1))) {
+    } else if (!key.equals(new String(DurableFiles.read(note), ISO_8859_1))) {
       throw new DamagedFile(
           "%s does not match %s, so one of them is damaged. If you have replaced the first on purpose, delete the second."
               .formatted(file, note));

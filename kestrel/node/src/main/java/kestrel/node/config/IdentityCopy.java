@@ -95,7 +95,7 @@ public record IdentityCopy(Config config) {
     Path copy = file();
     if (Existence.isThere(copy)) {
       try {
-        byte[] seed = Hex.decode(Files.readString(copy, ISO_8859_1).strip());
+        byte[] seed = Hex.decode(new String(DurableFiles.read(copy), ISO_8859_1).strip());
         Identity.of(seed, copy);
         Identity.create(config.identityFile(), seed);
       } catch (DamagedFile | IllegalArgumentException | DecodeException _) {
