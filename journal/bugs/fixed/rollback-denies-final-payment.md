@@ -7,6 +7,7 @@
 **Cause.** Formats 6 and 7 left the folder's marker as it was. 0.2.0 then filed entries under spans that format 7's list lacked. It also deleted spans that held blocks which it kept.
 
 **Fix.** A node raises the marker as it opens the folder, so 0.2.0 and 0.3.0 refuse it. Commands that only look leave it. Each index checks a list of format 7 once: for entries in a span that is not listed, and for its oldest entry, which any deletion takes first. If either shows, every kept block is indexed again, and searches say how far that has come. The old entries stay, since a block from before an upgrade of the program can no longer be named.
+The first version of this would have deleted history under `history_gib`: it divided the size of the old entries by the few blocks indexed so far, and so took each block for huge. Its author found that by reading, and the test now has such a limit.
 Indexing every folder of format 7 again would have been simpler, but a node with months of blocks would answer 4005 for hours.
 
 **Tests.** `OldBlocksTest`, `StoreTest`, and a sample of format 7 in `StoredFormatsTest`.

@@ -207,7 +207,8 @@ class OldBlocksTest {
       });
     }
 
-    chain = new TestChain(temp, 1, OPTIONS.withHistoryBytes(1L << 40));
+    // This is ample, unless the entries that are left seem to be those of a few blocks.
+    chain = new TestChain(temp, 1, OPTIONS.withHistoryBytes(10 << 20));
     chain.store.awaitIdle();
     chain.reopen();
 

@@ -207,10 +207,14 @@ final class TransactionIndex {
         RECORDS, DatabaseKeys.of(letters.place, span), DatabaseKeys.after(letters.place));
   }
 
-  /** About how much disk a block's entries take, on average. */
+  /**
+   * About how much disk a block's entries take, on average. While the index is made again it has
+   * entries beyond its range, so all blocks up to F count. Too high a figure would cost history.
+   */
   long bytesPerBlock() {
     Range range = indexed;
-    return bytesFrom(range.spans.oldest()) / Math.max(1, range.last + 1 - range.first);
+    return bytesFrom(range.spans.oldest())
+        / Math.max(1, blocks.finalized().number() + 1 - range.first);
   }
 
   /** Takes in the block below the first, and says whether there was one. */
