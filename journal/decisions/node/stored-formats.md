@@ -42,3 +42,8 @@ The test of the samples failed once, since a pair's Kestrel names a key a moment
 
 It adds the folder of events, and a kind of record in the saved rounds that names an unchanged vote by its place in the record before. Earlier files are read as they are, so nothing is converted. Its sample is of `c8d815de`.
 [`restart-misses-withdrawal`](../../bugs/open/restart-misses-withdrawal.md) was not closed with it. Its cure changes the signing log, the mirror and S10, in both clients and the signer, and none of those changed here.
+
+## Formats 7 and 8
+
+Format 7 lists the indexes' spans, and its sample is of `4ade88f4`. Neither it nor format 6 raised the store's marker, which gave [`rollback-denies-final-payment`](../../bugs/fixed/rollback-denies-final-payment.md).
+Format 8 raises it, names lists of keepers by identity, and notes an identity's public key. Raise the marker with each format that an earlier release could misread, or leave half updated.

@@ -27,7 +27,8 @@ class StoredFormatsTest {
         "a0af39e1",
         "b36d2ba3",
         "7cca5b06",
-        "c8d815de"
+        "c8d815de",
+        "4ade88f4"
       })
   void theFoldersOpenWholeAndTheirChainGoesOn(
       String commit, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
