@@ -1,6 +1,6 @@
 # A mirror with no takeover
 
-**The problem.** A mirror's files are named by a process's list of keys, and a snapshot takes the others over by renaming them. Three bugs came of that: [a lost race](../../bugs/fixed/shared-mirror-stops-signing.md), [a failed read](../../bugs/fixed/read-error-distrusts-sound-log.md), and a torn file that nobody takes over (`torn-mirror-of-removed-key-halts`).
+**The problem.** A mirror's files are named by a process's list of keys, and a snapshot takes the others over by renaming them. Three bugs came of that: [a lost race](../../bugs/fixed/shared-mirror-stops-signing.md), [a failed read](../../bugs/fixed/read-error-distrusts-sound-log.md), and [a torn file that nobody takes over](../../bugs/open/torn-mirror-of-removed-key-halts.md).
 
 Any layout must let processes on several machines write at once with no lock, and must not grow without end. A copied data folder is just like its original, so no process can know that another has stopped. These were weighed by reasoning, and none was built.
 

@@ -1,14 +1,11 @@
 package kestrel.signer;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -60,8 +57,8 @@ final class Mirror {
   private final Collection<Key> keys;
   private final Map<Key, SigningHistory.Entry> copies = new TreeMap<>();
   private final List<MirrorFolder.Source> unreadableFiles = new ArrayList<>();
-  private final Set<Key> torn = new TreeSet<>();
   private long generation;
+  private boolean isTorn;
   private boolean hasWritten;
 
   /** Whether a file of its list of keys is unreadable. Another's word may be out of date. */
@@ -80,12 +77,11 @@ final class Mirror {
     copies.clear();
     unreadableFiles.clear();
     isDamaged = false;
-    torn.clear();
+    isTorn = false;
     // The common file is never mended, so its torn end is news only until a snapshot follows it.
     boolean isCommonFileLatest =
         sources.stream().filter(MirrorFolder.Source::isOfTheseKeys).count() == 1;
     List<Change> changes = new ArrayList<>();
-    List<Map<Key, SigningHistory.Entry>> inTornFiles = new ArrayList<>();
     for (MirrorFolder.Source source : sources) {
       List<Change> found = changesIn(source);
       changes.addAll(found);
@@ -93,36 +89,17 @@ final class Mirror {
         unreadableFiles.add(source);
         isDamaged |= source.isOfTheseKeys();
       }
-      if (source.contents().ending() == RecordFile.Ending.TORN
-          && (isCommonFileLatest || !folder.isCommonFile(source.name()))) {
-        inTornFiles.add(copiesIn(found));
-      }
+      isTorn |=
+          source.contents().ending() == RecordFile.Ending.TORN
+              && (isCommonFileLatest || !folder.isCommonFile(source.name()))
+              && found.stream().anyMatch(this::hasOneOfTheKeys);
     }
     changes.sort(Comparator.comparingLong(Change::generation));
-    if (!changes.isEmpty()) {
-      generation = changes.getLast().generation() + 1;
-    }
-    copies.putAll(copiesIn(changes));
-    inTornFiles.forEach(each -> each.forEach(this::noteTorn));
-  }
-
-  private Map<Key, SigningHistory.Entry> copiesIn(List<Change> changes) {
-    Map<Key, SigningHistory.Entry> found = new TreeMap<>();
     for (Change change : changes) {
+      generation = change.generation() + 1;
       change.history().logs().stream()
           .filter(entry -> keys.contains(entry.log().key()))
-          .forEach(entry -> found.merge(entry.log().key(), entry, Mirror::followedBy));
-    }
-    return found;
-  }
-
-  /**
-   * A torn file of another list of keys is never taken over. It is news only until the key has gone
-   * further, which takes a log that S10 has since found trusted, or a new admission.
-   */
-  private void noteTorn(Key key, SigningHistory.Entry inTornFile) {
-    if (PROGRESS.compare(requireNonNull(copies.get(key)).log(), inTornFile.log()) <= 0) {
-      torn.add(key);
+          .forEach(entry -> copies.merge(entry.log().key(), entry, Mirror::followedBy));
     }
   }
 
@@ -142,13 +119,9 @@ final class Mirror {
     return isDamaged;
   }
 
-  /** Whether opening had to drop what may have been the last change of one of these keys. */
+  /** Whether opening had to drop the last change of a file that has one of these keys. */
   boolean isTorn() {
-    return !torn.isEmpty();
-  }
-
-  boolean isTornFor(Key key) {
-    return torn.contains(key);
+    return isTorn;
   }
 
   /** Adds these logs to what the mirror holds now, and writes that as a snapshot. */
@@ -215,6 +188,10 @@ final class Mirror {
       }
     }
     return changes;
+  }
+
+  private boolean hasOneOfTheKeys(Change change) {
+    return change.history().logs().stream().anyMatch(each -> keys.contains(each.log().key()));
   }
 
   private static SigningHistory.Entry followedBy(

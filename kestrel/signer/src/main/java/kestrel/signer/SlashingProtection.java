@@ -435,7 +435,7 @@ public final class SlashingProtection implements AutoCloseable {
         || (isBehind(log, copy) && theirs.later().stream().anyMatch(log.term()::isOvertakenBy))) {
       return "its mirror shows that a later process has had the key";
     }
-    if (mirror.isTornFor(log.key()) && isBehind(log, copy)) {
+    if (mirror.isTorn() && isBehind(log, copy)) {
       return "it is an old copy, and its mirror has lost its last change";
     }
     return autoResume ? null : "auto_resume is off";

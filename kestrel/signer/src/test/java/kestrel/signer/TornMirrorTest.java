@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import kestrel.crypto.Hash;
+import kestrel.crypto.KnownBug;
 import kestrel.files.MemoryDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ class TornMirrorTest {
   }
 
   @Test
+  @KnownBug(value = "torn-mirror-of-removed-key-halts", failsWith = "whether the log is trusted")
   void onceTheKeyHasGoneFurtherALogThatIsOneWriteBehindStaysTrusted() throws SignerException {
     Signer signer = machine.start();
     MemoryDisk behind = machine.logDisk.copy();
