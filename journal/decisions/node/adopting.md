@@ -14,5 +14,6 @@ An adopted transaction is simply the keeper's own. So seeking, listing and recal
 
 **Only the leader is adopted.** A node's own transactions lead before the others, so adopting a replaced one would undo its replacement.
 
-**Copies can multiply.** When a connection ends, the node seeks another keeper, and the old keeper adopts and seeks one too. A transaction with an era soon ends. One without, behind a gap that nobody fills, would spread with each lost connection, until it filled the rooms that honest nodes have at their keepers. So a node adopts such ones only while its own take less than 256 KiB.
-A stranger can use that up, and the node is then as it was before this rule, for those without an era alone.
+**Copies can multiply.** When a connection ends, the node seeks another keeper, and the old keeper adopts and seeks one too. A transaction with an era soon ends. One without, behind a gap that nobody fills, spreads a little with each lost connection. Only the rooms of R5.1 bound that, and when they are full, new payments with no era behind a long gap are refused or unconfirmed. How fast it spreads was not measured.
+
+**A bound was wrong.** At first a node adopted such ones only while its own took less than 256 KiB, on the guess that only a stranger would reach that. A plain run of payouts did, and [lost payments](../../bugs/fixed/adoption-leaves-payouts-one-copy.md). Any smaller bound than the rooms themselves loses what they have accepted, and a stranger can already send its transactions to every keeper directly.

@@ -155,7 +155,7 @@ public final class AcceptedTransactions {
 
   /** N15.5: what is kept for none of these becomes this node's own. */
   public void adoptAllBut(Set<CopyName> present) {
-    pool.runLocked(() -> new Adoption(records, pool.head()).ofAllBut(present));
+    pool.runLocked(() -> new Adoption(records).ofAllBut(present));
   }
 
   /** All that a restart must not lose, oldest first. */

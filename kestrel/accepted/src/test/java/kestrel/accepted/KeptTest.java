@@ -220,7 +220,7 @@ class KeptTest extends RecordsFixture {
   }
 
   @Test
-  void onlyAPageOfThoseThatNeverExpireIsAdopted() {
+  void aLongRunThatNeverExpiresIsAdoptedWhole() {
     int length = KeptPage.PAGE_BYTES / 4;
     List<CopyName> gone = List.of(new CopyName(7, 1));
     accepted.restore(
@@ -229,17 +229,16 @@ class KeptTest extends RecordsFixture {
                 new SavedTransaction(
                     sentBy(1, nonce, 0, length),
                     new SavedTransaction.SenderNonce(ToyChain.account(1), nonce),
-                    nonce == 5 ? 100 : Validity.Valid.NO_EXPIRY,
+                    Validity.Valid.NO_EXPIRY,
                     0,
                     gone))
             .toList());
 
     accepted.adoptAllBut(Set.of());
-    accepted.adoptAllBut(Set.of());
 
     assertThat(accepted.keptFor(CopyName.SELF))
         .extracting(each -> requireNonNull(each.senderNonce()).nonce())
-        .containsExactly(0L, 1L, 2L, 3L, 5L);
+        .containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
   }
 
   @Test
