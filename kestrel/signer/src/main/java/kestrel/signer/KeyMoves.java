@@ -29,11 +29,6 @@ public final class KeyMoves {
 
     static final Move FIRST = new Move(0, PLAIN);
 
-    /** Of a log that is not retired: whether such an export of it was cut short. */
-    boolean isBegunFor(String stated) {
-      return count > 0 && stated.equals(purpose);
-    }
-
     /** In words for an operator. */
     public String cause() {
       return purpose == null || purpose.equals(PLAIN) ? "an earlier export" : purpose;

@@ -172,13 +172,10 @@ public final class SlashingProtection implements AutoCloseable {
             .toList();
     KeyMoves moves = readMoves();
     Map<Key, KeyMoves.Move> begun = new TreeMap<>();
-    boolean isRepeat =
-        retiring.stream().allMatch(entry -> moves.of(entry.log().key()).isBegunFor(purpose));
-    for (Key key : isRepeat ? List.<Key>of() : named) {
+    for (Key key : retiring.isEmpty() ? List.<Key>of() : named) {
       KeyMoves.Move last = moves.of(key);
       if (!entry(key).retired()) {
-        begun.put(
-            key, last.isBegunFor(purpose) ? last : new KeyMoves.Move(last.count() + 1, purpose));
+        begun.put(key, new KeyMoves.Move(last.count() + 1, purpose));
       } else if (purpose.equals(last.purpose())) {
         begun.put(key, new KeyMoves.Move(last.count(), null)); // This export repeats none.
       }

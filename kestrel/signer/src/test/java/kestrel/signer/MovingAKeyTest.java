@@ -200,19 +200,6 @@ class MovingAKeyTest {
   }
 
   @Test
-  void anExportThatWasCutShortIsFinishedAndNotBegunAgain() throws Exception {
-    Machine machine = Machine.trusted();
-    SlashingProtection logs = machine.openLogs();
-    machine.mirrorDisk.failAfter(0);
-    assertThatThrownBy(logs::export).isInstanceOf(SignerException.WriteFailed.class);
-
-    SigningHistory finished = machine.openLogs().export();
-
-    assertThat(isTrusted(finished)).isTrue();
-    assertThat(finished.moves().values()).extracting(KeyMoves.Move::count).containsExactly(1L);
-  }
-
-  @Test
   void aKeyThatComesStraightBackIsTrusted() throws Exception {
     Machine home = Machine.trusted();
     Machine away = new Machine();
