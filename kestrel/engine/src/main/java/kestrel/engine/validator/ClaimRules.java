@@ -18,7 +18,6 @@ import kestrel.protocol.block.Challenge;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
-import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.vote.Position;
 
 /**
@@ -233,19 +232,20 @@ public final class ClaimRules {
     return !own.log.trusted() && claimant.withdraw(own.log.term(), clock.timerMillis());
   }
 
-  /** S15.1. */
+  /** S15.1. It is asked of each fenced key after every input, so it reads a heartbeat only once. */
   private boolean takeBack(LocalValidator own, Claimant claimant) {
     if (own.overtaker() == null && !keys.seesForeignClaim(own)) {
       return false;
     }
     boolean any = false;
-    for (Heartbeat held : heartbeats.all()) {
-      if (claimant.secret.withdrawnBy(held.beat().challenge()) instanceof Claim claim
+    for (Challenge value : heartbeats.valuesAfter(claimant.readSerial)) {
+      if (claimant.secret.withdrawnBy(value) instanceof Claim claim
           && !own.log.term().logging(claim).equals(own.log.term())) {
         keys.order(own, new SigningRequest.LogClaim(own.key, claim));
         any = true;
       }
     }
+    claimant.readSerial = heartbeats.lastSerial();
     return any;
   }
 

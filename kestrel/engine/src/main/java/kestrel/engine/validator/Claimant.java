@@ -16,6 +16,9 @@ final class Claimant {
   final Lease lease;
   final CountedClaims counted;
 
+  /** The last heartbeat that has been read for withdrawals (S15.1). */
+  long readSerial;
+
   private final ChainParams params;
 
   private long run;
@@ -41,6 +44,7 @@ final class Claimant {
   void startAnew() {
     drop();
     withdrawn = Claim.ZERO;
+    readSerial = 0;
     counted.forgetAll();
   }
 

@@ -35,7 +35,7 @@ public final class HeartbeatPool {
   /** Longer than it takes a stall to make every led member beat. */
   private static final int STALL_UNITS_TO_GO_BACK = 5;
 
-  private record Held(Heartbeat heartbeat, long sinceMillis) {
+  private record Held(Heartbeat heartbeat, long sinceMillis, long serial) {
     Beat beat() {
       return heartbeat.beat();
     }
@@ -70,6 +70,8 @@ public final class HeartbeatPool {
 
   /** None has been held for too long before then, on the timer. */
   private long expiryMillis = Long.MAX_VALUE;
+
+  private long lastSerial;
 
   public HeartbeatPool(
       ChainParams params,
@@ -126,7 +128,7 @@ public final class HeartbeatPool {
       // One from far ahead, which anyone can replay, must not hide those that agree.
       held.removeIf(
           older -> older.beat().slot() < beat.slot() && (agrees(beat) || !agrees(older.beat())));
-      held.add(new Held(heartbeat, clock.timerMillis()));
+      held.add(new Held(heartbeat, clock.timerMillis(), ++lastSerial));
       expiryMillis = Math.min(expiryMillis, clock.timerMillis() + keptMillis);
       if (!nearness().equals(judged)) {
         judged = null;
@@ -289,6 +291,26 @@ public final class HeartbeatPool {
 
   public List<Heartbeat> all() {
     return byMember.values().stream().flatMap(List::stream).map(Held::heartbeat).toList();
+  }
+
+  /** Heartbeats are numbered as they come to be held. */
+  long lastSerial() {
+    return lastSerial;
+  }
+
+  /** The values of the members' heartbeats that came after that one. */
+  List<Challenge> valuesAfter(long serial) {
+    List<Challenge> values = new ArrayList<>();
+    if (serial < lastSerial) {
+      for (List<Held> ofMember : byMember.values()) {
+        for (Held held : ofMember) {
+          if (held.serial() > serial) {
+            values.add(held.beat().challenge());
+          }
+        }
+      }
+    }
+    return values;
   }
 
   public List<Heartbeat> calls() {

@@ -60,6 +60,13 @@ public final class RpcError extends RuntimeException {
     return new RpcError(-32603, "Internal error", why);
   }
 
+  static RpcError timedOut() {
+    return new RpcError(
+        4005,
+        "behind; retry the request as if it had timed out",
+        "this node was too busy to answer in time; ask again, or elsewhere");
+  }
+
   /** R3: it says nothing of what was asked, and the next try or another node may well answer. */
   static RpcError localFault() {
     return new RpcError(

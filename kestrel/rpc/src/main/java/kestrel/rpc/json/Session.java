@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import kestrel.crypto.Hash;
@@ -224,6 +225,9 @@ final class Session {
         failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
     if (cause instanceof RpcError error) {
       return error;
+    }
+    if (cause instanceof TimeoutException) {
+      return RpcError.timedOut();
     }
     log.error("{} failed", method, cause);
     service

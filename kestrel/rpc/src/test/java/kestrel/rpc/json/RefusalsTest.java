@@ -9,7 +9,9 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import kestrel.protocol.LocalFault;
 import kestrel.protocol.wire.Address;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +37,7 @@ class RefusalsTest {
         _ -> {
           throw new IllegalStateException("a bad row");
         });
+    methods.add("late", _ -> CompletableFuture.failedFuture(new TimeoutException()).join());
     RpcAccess access = new RpcAccess(List.of("https://wallet.example"), List.of("node.example"));
     RpcLimits limits = new RpcLimits(8, 8, 1, 1, 500, 1_000, 2);
     Service service = new Service(methods, access, limits, refusals::add, failures::add);
@@ -122,6 +125,12 @@ class RefusalsTest {
   void aFailedReadAsksForAnotherTryAndIsReported() throws IOException {
     assertThat(post(call("unread"))).contains("\"code\":4005").doesNotContain("secret");
     assertThat(failures).hasOnlyElementsOfType(LocalFault.class).hasSize(1);
+  }
+
+  @Test
+  void aSlowThreadAsksForAnotherTryAndIsNoFaultOfTheDisk() throws IOException {
+    assertThat(post(call("late"))).contains("\"code\":4005");
+    assertThat(failures).isEmpty();
   }
 
   @Test
