@@ -3,6 +3,7 @@ package kestrel.engine.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Word;
@@ -59,6 +60,18 @@ class WordsTest {
       story.finalizeBy(story.nextBlock(), 1, 2, 3);
     }
     assertThat(nextWord()).containsExactly(true);
+  }
+
+  /** Or a member that is down, and says nothing, would have the first turn of every slot. */
+  @Test
+  @KnownBug(value = "slow-members-wait-for-a-dead-one", failsWith = "its word after a pause")
+  void orUntilNoBlockHasComeForTwoUnits() {
+    importSlowly(3, 1, 2);
+    assertThat(nextWord()).containsExactly(false);
+
+    story.at(story.now + 2 * Story.SLOT);
+
+    assertThat(nextWord()).as("its word after a pause").containsExactly(true);
   }
 
   @Test
