@@ -27,12 +27,14 @@ Kept: the pace, of the network and of each address, and the rule for a socket th
 
 - The queue of the expiring counted every ready transaction. A `transferAll` with 260 heavy calls behind it would then have closed every door, for one fee a block. That is by reasoning.
 - Counting only each sender's next one cured that, but senders with runs behind many addresses then waited for 36 blocks in `OverloadTest`, against its bound of 32. So all count once the queue has aged.
+- Any tip above the median passed. A tester then had [596 of 800 tipped payouts expire](../../bugs/fixed/tipped-payouts-pass-the-door.md).
 
 ## What it costs
 
 - **An address with nothing waiting can now be refused,** when its payment or others might expire. No node can promise both.
 - An address that has had nothing finalized lately starts at 16 waiting, even if its payments outrank the flood. It grows from there with its own pace.
-- While a node is crowded it refuses an era with under 21 blocks left, or 26 on the fast preset. So a period of 16 needs a tip then.
+- While a node is crowded it refuses an era with under 21 blocks left, or 26 on the fast preset. So a period of 16 cannot get in then.
+- A tip lets in only a transaction of one or two places.
 - An idle node takes 10,000 at once on the default preset, and 7,700 on the fast one, where it took 6,144.
 
 ## Limits

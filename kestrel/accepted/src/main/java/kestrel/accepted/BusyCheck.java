@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import kestrel.accepted.SavedTransaction.SenderNonce;
 import kestrel.execution.TransactionName;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.txpool.KnownTransaction;
 import kestrel.txpool.SubmitResult;
+import kestrel.txpool.Tips;
 import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * pass in any case. Any thread may call.
  */
 final class BusyCheck {
+  /** Only half can outbid the median tip, but that would bound nothing if they could be heavy. */
+  private static final int MOST_PLACES_BY_TIP = 2;
+
+  /** What a transaction whose nonce is unused says of itself. */
+  private record Claim(TransactionName name, long weight) {}
+
   /** No more pass before they have been weighed. */
   private static final int MOST_AT_ONCE = 64;
 
@@ -92,11 +100,11 @@ final class BusyCheck {
 
     private void screenByName(List<Integer> rest) {
       pool.atHead(
-          at -> namesIfUnused(at, rest.stream().map(this::transaction).toList()),
-          names -> {
+          at -> claimsOf(at, rest.stream().map(this::transaction).toList()),
+          claims -> {
             for (int i = 0; i < rest.size(); i++) {
               int index = rest.get(i);
-              if (mayBeRefused(transaction(index), names.get(i))) {
+              if (mayBeRefused(transaction(index), claims.get(i))) {
                 results[index] = waitLimit.refusal();
               } else {
                 pass(index);
@@ -128,29 +136,45 @@ final class BusyCheck {
     }
   }
 
-  /** Null if it has no name, or its nonce is used: it may have run, however long ago. */
-  private List<@Nullable TransactionName> namesIfUnused(Header at, List<Transaction> all) {
-    return pool.validator().names(at, all).stream()
-        .<@Nullable TransactionName>map(name ->
-            name == null || Long.compareUnsigned(name.nonce(), pool.nonceAt(at, name.sender())) < 0
-                ? null
-                : name)
+  /** Null for each that has no name, or whose nonce is used: it may have run, however long ago. */
+  private List<@Nullable Claim> claimsOf(Header at, List<Transaction> all) {
+    var names = pool.validator().names(at, all);
+    return IntStream.range(0, all.size())
+        .<@Nullable Claim>mapToObj(i -> claimOf(at, all.get(i), names.get(i)))
         .toList();
   }
 
-  private boolean mayBeRefused(Transaction transaction, @Nullable TransactionName nameIfUnused) {
+  private @Nullable Claim claimOf(
+      Header at, Transaction transaction, @Nullable TransactionName name) {
+    if (name == null || Long.compareUnsigned(name.nonce(), pool.nonceAt(at, name.sender())) < 0) {
+      return null;
+    }
+    // The weight matters only with a tip that could outbid, which most lack.
+    boolean isTipped = Tips.canReplace(name.tip(), 0);
+    return new Claim(
+        name, isTipped ? pool.validator().weights(at, List.of(transaction)).getFirst() : 0);
+  }
+
+  private boolean mayBeRefused(Transaction transaction, @Nullable Claim claim) {
     KnownTransaction known = pool.known().get(transaction.hash());
-    return nameIfUnused != null
+    return claim != null
         && transaction.encodedLength() <= Transaction.MAX_BYTES
         && !known.isPooledOrInBlock()
         && known.kept() == null
-        && !goesAhead(nameIfUnused);
+        && !isAwaited(claim.name)
+        && !outbids(transaction, claim);
   }
 
-  /** It outbids the queue, replaces a payment, or is what its sender's later ones wait for. */
-  private boolean goesAhead(TransactionName name) {
-    return usualTip.isOutbidBy(name.tip())
-        || pool.queues().hasFrom(name.sender(), name.nonce())
+  /** It replaces a payment, or is what its sender's later ones wait for. */
+  private boolean isAwaited(TransactionName name) {
+    return pool.queues().hasFrom(name.sender(), name.nonce())
         || records.awaits(new SenderNonce(name.sender(), name.nonce()));
+  }
+
+  private boolean outbids(Transaction transaction, Claim claim) {
+    return usualTip.isOutbidBy(claim.name.tip())
+        && waitLimit.backlog.placesOf(transaction.encodedLength(), claim.weight)
+            <= MOST_PLACES_BY_TIP
+        && !waitLimit.endsTooSoon(transaction, pool.head().number());
   }
 }

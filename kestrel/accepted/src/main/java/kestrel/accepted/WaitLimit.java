@@ -136,7 +136,7 @@ public final class WaitLimit {
   }
 
   /** What is sent again and again uses up its era. */
-  private boolean endsTooSoon(Transaction transaction, long head) {
+  boolean endsTooSoon(Transaction transaction, long head) {
     long neededBlocks =
         isCrowded()
             ? Math.ceilDiv(lateMillis, params.slotMillis()) + MARGIN_SLOTS

@@ -140,6 +140,17 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void aTipLetsInNeitherAHeavyTransactionNorOneWhoseEraIsEnding() {
+    finalizeEmptyBlocks(70);
+    floodUntilRefused();
+    Transaction heavy = sentBy(WALLET, 0, 1);
+    chain.weights.put(heavy, 80_100_000L);
+    assertThat(submit(heavy, FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(bornAt(70 - 60, WALLET, 0, 1), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(bornAt(70, WALLET, 0, 1), FLOOD)).isEqualTo(new SubmitResult.Added());
+  }
+
+  @Test
   void aTipThatMostOfferPassesNoLonger() {
     floodUntilRefused();
     assertThat(

@@ -74,6 +74,10 @@ public final class ToyChain implements TransactionValidator {
 
   /** In the usual layout (X7), with an era of 64 blocks. */
   public static Transaction bornAt(long birth, int sender, int nonce) {
+    return bornAt(birth, sender, nonce, 0);
+  }
+
+  public static Transaction bornAt(long birth, int sender, int nonce, int tip) {
     byte[] content = new byte[106];
     content[0] = (byte) 0x84;
     ByteBuffer.wrap(content)
@@ -81,6 +85,7 @@ public final class ToyChain implements TransactionValidator {
         .putShort(99, (short) (birth % 64 * 16 + 5));
     content[103] = (byte) sender;
     content[104] = (byte) nonce;
+    content[105] = (byte) tip;
     return Transaction.ofContent(content);
   }
 
