@@ -8,6 +8,6 @@
 
 **Fix.** [Queues are counted in places](../../decisions/node/one-measure-at-the-door.md), by count, bytes or weight, whichever is most. The weight comes from the program's fee query.
 
-**Tests.** In `WaitLimitTest`: `heavyTransactionsCountByTheirWeight`, `aLongBatchOfHeavyOnesIsWeighedAsItPasses` and `longTransactionsCountByTheirBytes`. In the first case, Kestrel then accepted 691 and Ordo 644, and none expired.
+**Tests.** In `WaitLimitTest`: `heavyTransactionsCountByTheirWeight`, `aLongBatchOfHeavyOnesIsWeighedAsItPasses` and `longTransactionsCountByTheirBytes`. `ReceiptsTest.thePoolLearnsWhatAPayoutWeighsFromTheProgram` asks the shipped program. In the first case, Kestrel then accepted 691 and Ordo 644, and none expired.
 
 **Cost.** One more call of the program for each transaction that a pool is offered. Ordo measured 8 µs. Kestrel's was not timed.

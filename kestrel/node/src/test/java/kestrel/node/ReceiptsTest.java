@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import kestrel.crypto.Hash;
@@ -199,6 +200,16 @@ class ReceiptsTest {
     assertThat(error.get("data").asString()).contains("it ran in block 3");
     assertThat(node.rpc().errorOf("tessera_events", List.of(payee(0).toString()), 1))
         .isEqualTo(4002);
+  }
+
+  @Test
+  void thePoolLearnsWhatAPayoutWeighsFromTheProgram() {
+    Call payout = new Call.Batch(Collections.nCopies(100, new Call.Transfer(payee(0), TOKEN)));
+    Transaction signed = shop.signed(0, Era.mortal(node.durable().id(), 64), payout);
+    node.pool().offer(signed);
+    assertThat(node.pool().known().get(signed.hash()).pooled())
+        .extracting(pooled -> pooled.callWeight)
+        .isEqualTo(80_100_000L);
   }
 
   @Test

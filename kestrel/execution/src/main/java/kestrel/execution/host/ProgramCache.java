@@ -7,11 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import kestrel.crypto.Hash;
 import kestrel.protocol.LocalFault;
 import kestrel.sandbox.InvalidProgramException;
 import kestrel.sandbox.Program;
+import kestrel.sandbox.SandboxThread;
 import kestrel.sandbox.WasmEngine;
 import kestrel.trie.State;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,10 @@ public final class ProgramCache {
    * A larger one would hold up its first call for seconds, and is left to {@link #compileAhead}.
    */
   private static final int PREPARED_BYTES = 262_144;
+
+  /** It drops no task, since a program is compiled ahead only once. */
+  private static final Executor COMPILER =
+      Executors.newCachedThreadPool(SandboxThread.factory("compile"));
 
   private final int capacity;
   private final Substitutes substitutes;
@@ -84,13 +90,13 @@ public final class ProgramCache {
   }
 
   /** Starts on what this state's children, or an upgrade that it has scheduled, will run (H4). */
-  public void compileAhead(State state, Executor workers) {
+  public void compileAhead(State state) {
     for (byte[] key : List.of(CODE, NEXT_CODE)) {
       Hash hash = state.valueHash(key);
       if (hash != null && reserve(hash) instanceof Slot slot) {
         byte[] code = requireNonNull(state.get(key));
         // A failure is left for the block that needs the program, which tries again and reports it.
-        CompletableFuture.runAsync(() -> slot.fill(() -> code).prepared(), workers);
+        CompletableFuture.runAsync(() -> slot.fill(() -> code).prepared(), COMPILER);
       }
     }
   }

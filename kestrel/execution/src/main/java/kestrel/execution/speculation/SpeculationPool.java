@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -93,11 +92,6 @@ public final class SpeculationPool {
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     return pool;
-  }
-
-  /** Its threads end by themselves when idle, and it may drop a task. */
-  public Executor workers() {
-    return workers;
   }
 
   /** For a block of so many transactions. A dispatch with no limit gets its share of the fuel. */

@@ -1,5 +1,7 @@
 package kestrel.node.loop;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -20,6 +22,22 @@ public interface Threads {
 
   default Executor executor(NodeThread thread) {
     return task -> after(thread, 0, task);
+  }
+
+  /** For a task that nobody waits for: if it fails, that stops the node, as any other's would. */
+  default void heed(CompletableFuture<?> task) {
+    var _ =
+        task.exceptionally(failure -> {
+          after(
+              NodeThread.ADMIT,
+              0,
+              () -> {
+                throw failure.getCause() instanceof RuntimeException cause
+                    ? cause
+                    : new CompletionException(failure);
+              });
+          return null;
+        });
   }
 
   /** Returns a trigger. The task runs after each pull, but pulls that pile up count as one. */

@@ -111,8 +111,9 @@ public final class CopyService implements Copies {
       case Effect.AdoptCopies adoption -> transactions.adopt(adoption);
       case Effect.MakePage make -> threads.executor(NodeThread.ADMIT).execute(() -> page(make));
       case Effect.NoteKeepers note ->
-          note(note.keepers())
-              .thenAccept(isNoted -> needs.copied(isNoted ? note.copied() : List.of()));
+          threads.heed(
+              note(note.keepers())
+                  .thenAccept(isNoted -> needs.copied(isNoted ? note.copied() : List.of())));
       case Effect.RestoreCopies page when page.transactions().isEmpty() -> {}
       case Effect.RestoreCopies page -> {
         CompletableFuture<?> saved =
@@ -197,13 +198,14 @@ public final class CopyService implements Copies {
     if (unfinished.isEmpty()) {
       CompletableFuture<Boolean> over = new CompletableFuture<>();
       holdClientsUntil(over);
-      pagesSaved
-          .thenCompose(_ -> note(list.listed()))
-          .thenRun(() ->
-              needs.restored(() -> {
-                log.info("Its keepers have given back all that this node had accepted");
-                over.complete(true);
-              }));
+      threads.heed(
+          pagesSaved
+              .thenCompose(_ -> note(list.listed()))
+              .thenRun(() ->
+                  needs.restored(() -> {
+                    log.info("Its keepers have given back all that this node had accepted");
+                    over.complete(true);
+                  })));
     }
     awaited = List.copyOf(unfinished);
   }

@@ -78,6 +78,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
   private final Runnable trySoon;
   private final Activity activity;
   private final CopyNeeds copyNeeds;
+  private final Threads threads;
   private final Executor admitting;
   private final Executor afterWinner;
   private final Executor afterSlot;
@@ -114,6 +115,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     this.activity = activity;
     this.copyNeeds = copyNeeds;
     this.events = events;
+    this.threads = threads;
     this.admitting = threads.executor(NodeThread.ADMIT);
     long lossMillis = Math.max(LEAST_LOSS_MILLIS, chain.store().genesis().params().unitMillis());
     this.afterWinner = task -> threads.after(NodeThread.SUBSCRIBERS, lossMillis, task);
@@ -199,7 +201,7 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     admitting.execute(() -> {
       accepted.restore(transactions);
       saveChanges();
-      saver.whenSafe().thenRun(() -> saved.complete(true));
+      threads.heed(saver.whenSafe().thenRun(() -> saved.complete(true)));
       checkSoon.run();
     });
     return saved;
@@ -253,7 +255,10 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
       }
       events.accept(new Event.CopiesJudged(copies.peer(), refused));
       if (!taken.isEmpty()) {
-        saver.whenSafe().thenRun(() -> events.accept(new Event.CopiesSaved(copies.peer(), taken)));
+        threads.heed(
+            saver
+                .whenSafe()
+                .thenRun(() -> events.accept(new Event.CopiesSaved(copies.peer(), taken))));
       }
     });
   }

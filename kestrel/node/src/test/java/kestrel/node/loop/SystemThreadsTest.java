@@ -39,6 +39,17 @@ class SystemThreadsTest {
   }
 
   @Test
+  void aTaskThatNobodyWaitsForCannotFailInSilence() {
+    RuntimeException fault = new IllegalStateException("lost");
+    threads.heed(
+        CompletableFuture.completedFuture(1)
+            .thenRun(() -> {
+              throw fault;
+            }));
+    assertThat(failure).succeedsWithin(PATIENCE).isSameAs(fault);
+  }
+
+  @Test
   void aThreadOfOneKeepsTheOrderGiven() {
     List<Integer> done = new ArrayList<>();
     IntStream.range(0, 10_000)
