@@ -97,7 +97,7 @@ export class Network {
   static async start(
     clients: Client[],
     pairs: [Hex, Hex][],
-    rpcSettings: string[] = [],
+    rpcSettings: string[][] = [],
   ): Promise<Network> {
     const folder = temporaryFolder("tessera-checks-");
     const validators = clients.map((_, index) => person(`validator ${index}`));
@@ -114,7 +114,13 @@ export class Network {
     const ports = clients.map(() => ({ peers: free++, rpc: free++, http: free++ }));
     const nodes = clients.map((client, index) => {
       const home = `${folder}/${client}-${index}`;
-      configure(home, validators[index], ports[index], ports.toSpliced(index, 1), rpcSettings);
+      configure(
+        home,
+        validators[index],
+        ports[index],
+        ports.toSpliced(index, 1),
+        rpcSettings[index] ?? [],
+      );
       return new Node(client, home, ports[index].rpc);
     });
     const watch = new SignatureWatch(

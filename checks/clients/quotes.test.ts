@@ -134,17 +134,20 @@ test("stock wallets in a flood", { timeout: 600_000 }, async (t) => {
   const senders = [...NAMES, "watcher"].flatMap((name) => Object.values(sendersOf(name)));
   const funded = [...bots, ...senders].map(({ id }) => account(id, 10n ** 18n));
   const outbidders = bots.splice(0, 2 * OUTBID_BLOCKS);
-  // The flood must get in, as it can through other nodes, for a payment to be outbid and expire.
-  const network = await Network.start(["kestrel"], funded, ["refuse_when_busy = false"]);
-  const [node] = network.nodes;
+  // Only a node that refuses nothing takes such floods, and a payment that will expire in one.
+  const network = await Network.start(["kestrel", "kestrel"], funded, [
+    ["refuse_when_busy = false"],
+  ]);
+  const [node, usual] = network.nodes;
   try {
-    await node.finalizedHash(2);
+    await network.finalizedHashes(2);
     const libraries = await Promise.all(NAMES.map((name) => LIBRARIES[name](t, node)));
+    const atUsual = await Promise.all(NAMES.map((name) => LIBRARIES[name](t, usual)));
     let isOver = false;
     await Promise.all([
       flood(node, bots).finally(() => (isOver = true)),
-      ...libraries.map((library, index) =>
-        payWhileThePriceMoves(t, node, library, NAMES[index], () => isOver),
+      ...atUsual.map((library, index) =>
+        payWhileThePriceMoves(t, usual, library, NAMES[index], () => isOver),
       ),
     ]);
 

@@ -32,7 +32,8 @@ Kept: the pace, of the network and of each address, and the rule for a socket th
 ## What it costs
 
 - **An address with nothing waiting can now be refused,** when its payment or others might expire. No node can promise both.
-- An address that has had nothing finalized lately starts at 16 waiting, even if its payments outrank the flood. It grows from there with its own pace.
+- An address that has had nothing finalized lately starts at 16 waiting, even if its payments outrank the flood. It grows with its own pace, to 80 and 240 in the next two blocks of the default preset.
+- What comes back after a refusal is no longer preferred, since there is one bound.
 - While a node is crowded it refuses an era with under 21 blocks left, or 26 on the fast preset. So a period of 16 cannot get in then.
 - A tip lets in only a transaction of one or two places.
 - An idle node takes 10,000 at once on the default preset, and 7,700 on the fast one, where it took 6,144.

@@ -35,6 +35,14 @@ final class Pace {
     return (double) sum / (UNITS * params.unitMillis());
   }
 
+  /** The same from the first slot that had any, so that a newcomer soon has its true pace. */
+  double sinceFirst(long slot) {
+    forgetBefore(slot);
+    return counts.peekFirst() instanceof Count first
+        ? (double) sum / ((slot - first.slot + 1) * params.slotMillis())
+        : 0;
+  }
+
   private void forgetBefore(long slot) {
     while (counts.peekFirst() instanceof Count first
         && first.slot <= slot - params.slotsIn(UNITS)) {

@@ -124,7 +124,7 @@ public final class WaitLimit {
   /** Its payments outrank the backlog, or it sends fewer than it is served. */
   private boolean isGettingThrough(String address, AgedPlaces own, long head) {
     return paces.get(address) instanceof Pace pace
-        && waitMillis(own.ageAt(head), own.total(), pace.endingAt(finalizedSlot)) < soonMillis;
+        && waitMillis(own.ageAt(head), own.total(), pace.sinceFirst(finalizedSlot)) < soonMillis;
   }
 
   private boolean isLight(AgedPlaces own) {

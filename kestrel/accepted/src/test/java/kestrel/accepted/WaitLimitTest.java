@@ -274,16 +274,30 @@ class WaitLimitTest extends RecordsFixture {
   @Test
   void anAddressWhosePaymentsAreQuickIsNotRefusedForAnotherNodesBacklog() {
     List<Transaction> paid = new ArrayList<>();
-    IntStream.range(0, 100).forEach(nonce -> paid.add(sentBy(WALLET, nonce, 0)));
+    IntStream.range(0, 20).forEach(nonce -> paid.add(sentBy(WALLET, nonce, 0)));
     paid.forEach(each -> submit(each, TILL));
     IntStream.range(0, TAKEN).forEach(i -> offer(sentBy(i % FLOODERS, i / FLOODERS, 0)));
     finalize(extend(paid.toArray(Transaction[]::new)));
-    submit(sentBy(WALLET + 2, 0, 0), TILL);
-    // 100 in 4U, for 3U and two slots.
-    assertThat(
-            IntStream.range(0, 127)
-                .takeWhile(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken()))
-        .hasSize(125 - 1);
+    // 20 in a slot, for 3U and two slots.
+    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(100);
+  }
+
+  @Test
+  void aNewAddressThatOutranksTheBacklogSoonHasRoomHoweverManyAddressesFlood() {
+    floodUntilRefused();
+    IntStream.range(0, 64).forEach(i -> sendUntilRefused("bot " + i));
+    chain.date++;
+    assertThat(takenFrom(WALLET, TILL)).isEqualTo(AcceptedRoom.SHORT_RUN);
+    finalize(fill(BLOCK));
+    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(80);
+    finalize(fill(BLOCK));
+    assertThat(takenFrom(WALLET + 2, TILL)).as("all that it sends").isEqualTo(Byte.MAX_VALUE);
+  }
+
+  private long takenFrom(int sender, String address) {
+    return IntStream.range(0, Byte.MAX_VALUE)
+        .takeWhile(nonce -> submit(sentBy(sender, nonce, 0), address).isTaken())
+        .count();
   }
 
   @Test
