@@ -97,7 +97,12 @@ public final class WaitLimit {
     }
     AgedPlaces own = waiting.getOrDefault(address, NOTHING);
     if (wouldExpire(head)) {
-      return isLight(own) && isTrifle(takenAtThisHead + passing);
+      // Some node may be refusing nothing, so each keeps a share. Half is for light addresses
+      // alone.
+      long taken = takenAtThisHead + passing;
+      return isLight(own)
+          ? isTrifle(taken)
+          : isTrifle(2 * taken) && isGettingThrough(address, own, head);
     }
     return isLight(own)
         || (!mustEmptySocket(behindMillis) && (!isLong || isGettingThrough(address, own, head)));
