@@ -216,6 +216,14 @@ test("a tip must beat the median of the latest", (context) => {
   assert.deepEqual([send("c 0 5"), send("c 0 6")], [false, true]);
 });
 
+test("no tip lets in what is heavy, or what has too short an era", (context) => {
+  const { flood, send, node } = start(context);
+  flood(9000);
+  assert.deepEqual([send("a 0 5 0 3"), send("b 0 5 0 2")], [false, true]);
+  node.chain.eraOf = () => ({ period: 16, phase: 0 });
+  assert.ok(!send("c 0 5"));
+});
+
 test("an address keeps its own pace beside a backlog", async (context) => {
   const { flood, submit, fresh, send, include, finalize } = start(context);
   const own = fresh(400);

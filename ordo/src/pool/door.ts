@@ -29,6 +29,8 @@ const LATE_SHARE = 1 / 3;
 /** A longer wait between two requests was for something else. No more is ever saved up, either. */
 const MAX_REQUEST_MILLIS = 1;
 const TIPS_COMPARED = 63;
+/** The median lets half of all outbid, which would bound nothing if those could be heavy. */
+const MOST_TIPPED_PLACES = 2;
 const REMEMBERED_ADDRESSES = 4096;
 
 type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "told"> & {
@@ -94,16 +96,20 @@ export class Door {
     const { T, U } = this.node.consensus.slots;
     const { isBacklogLong } = this;
     if (isBacklogLong) this.longMillis = performance.now();
-    const isCrowded = performance.now() < this.longMillis + this.millisOf(LATE);
+    const { isCrowded } = this;
     const own = this.waiting.get(address);
     const isLight = !own || (this.waiting.size <= FEW_ADDRESSES && own.places < SHORT_RUN);
-    if (this.isEraTooShort(transaction, isCrowded)) return false;
+    if (this.isEraTooShort(transaction)) return false;
     if (this.areExpiringLong) return isLight && this.takenPlaces < this.littlePlaces;
     if (isLight) return true;
     // This node's own intake is then the limit, and no backlog would show it.
     if (queuedMillis > (isCrowded ? T / 4 : U) && !this.hasTimeForLate()) return false;
     if (!isBacklogLong) return true;
     return this.waitMillis(own, own.places, this.paces.ofAddress(address)) < this.millisOf(SOON);
+  }
+
+  private get isCrowded(): boolean {
+    return performance.now() < this.longMillis + this.millisOf(LATE);
   }
 
   private get littlePlaces(): number {
@@ -136,9 +142,9 @@ export class Door {
     return this.waitMillis(expiring, places, pace) >= this.millisOf(LATE);
   }
 
-  private isEraTooShort(transaction: Transaction, isCrowded: boolean): boolean {
+  private isEraTooShort(transaction: Transaction): boolean {
     const { chain, consensus, pool, store, told } = this.node;
-    const neededBlocks = isCrowded
+    const neededBlocks = this.isCrowded
       ? Math.ceil(this.millisOf(LATE) / consensus.slots.millis) + SPARE_ERA_BLOCKS
       : 2 * Math.floor(pool.queues.ready.places / store.params.maxTransactions);
     const era = neededBlocks > 0 && chain.eraOf(transaction);
@@ -177,7 +183,8 @@ export class Door {
         .map((it) => (it.tip ??= pool.tipOf(it.transaction)))
         .sort(highestFirst)
         .at(TIPS_COMPARED >> 1) ?? 0n;
-    return name.tip >= leastToReplace(this.medianTip);
+    if (name.tip < leastToReplace(this.medianTip) || this.isEraTooShort(transaction)) return false;
+    return pool.placesOf(hash, transaction) <= MOST_TIPPED_PLACES;
   }
 
   private noteClosed(kept: Kept, closing: Closing): void {
