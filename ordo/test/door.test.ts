@@ -224,14 +224,15 @@ test("no tip lets in what is heavy, or what has too short an era", (context) => 
   assert.ok(!send("c 0 5"));
 });
 
-test("an address keeps its own pace beside a backlog", async (context) => {
-  const { flood, submit, fresh, send, include, finalize } = start(context);
+test("an address keeps its own pace beside a backlog, from its first block on", async (context) => {
+  const { flood, submit, fresh, send, include, finalize, carry } = start(context);
   const own = fresh(400);
   assert.ok(own.every((it) => send(it, "shop")));
   await include(own);
   await finalize(own);
+  await carry(1, 1);
   submit(...fresh(9000));
-  assert.deepEqual([flood(500, "shop"), flood(500, "other")], [400, 16]);
+  assert.deepEqual([flood(2000, "shop"), flood(500, "other")], [1600, 16]);
 });
 
 test("a payment that was final long ago is not refused as busy", async (context) => {

@@ -44,7 +44,13 @@ export class Paces {
   }
 
   ofAddress(address: string): number {
-    return this.paceOf(({ byAddress }) => byAddress.get(address) ?? 0);
+    const blocks = this.within(PACE_UNITS).filter(({ byAddress }) => byAddress.has(address));
+    const [first, last] = [blocks.at(0), this.recent.at(-1)];
+    if (!first || !last) return 0;
+    const places = blocks.reduce((sum, { byAddress }) => sum + (byAddress.get(address) ?? 0), 0);
+    // From its first, so that a newcomer soon has its true pace.
+    const slots = last.header.slot - first.header.slot + 1;
+    return places / (slots * this.node.consensus.slots.millis);
   }
 
   noteFinal(block: Hash, address: string, places: number): void {
@@ -80,7 +86,7 @@ export class Paces {
       const block = { header, places: this.forget(header.hash), byAddress: new Map(), pace: 0 };
       this.recent.push(block);
       this.recent = this.within(BEST_PACE_UNITS);
-      block.pace = this.paceOf((it) => it.places);
+      block.pace = this.latestPace;
       this.best = Math.max(...this.recent.map(({ pace }) => pace));
     }
   }
@@ -92,8 +98,8 @@ export class Paces {
     return this.recent.filter(({ header }) => header.slot > before);
   }
 
-  private paceOf(placesIn: (block: Finalized) => number): number {
-    const total = this.within(PACE_UNITS).reduce((sum, block) => sum + placesIn(block), 0);
+  private get latestPace(): number {
+    const total = this.within(PACE_UNITS).reduce((sum, { places }) => sum + places, 0);
     return total / (PACE_UNITS * this.node.consensus.slots.U);
   }
 }
