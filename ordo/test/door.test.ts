@@ -88,7 +88,11 @@ test("a flood is refused unvalidated once it would take SOON, and blocks above F
   await include(body);
   assert.equal(flood(1), 0, "a block that is not final is part of the backlog");
   await finalize(body);
-  assert.equal(flood(7000), 3.5 * 2048 - (FIRST_BOUND - 2000), "the rest are a slot old");
+  assert.equal(
+    flood(7000, "another"),
+    3.5 * 2048 - (FIRST_BOUND - 2000),
+    "the rest are a slot old",
+  );
 });
 
 test("the bound follows the pace, and shrinks with each block that passes one over", async (context) => {
@@ -126,7 +130,7 @@ test("heavy transactions count by their places, in the pool, in blocks and for t
   await include(body);
   assert.equal(passed("flood"), 0);
   await finalize(body);
-  assert.equal(passed("flood"), Math.ceil((3.5 * 2048) / 40) - 156);
+  assert.equal(passed("another"), Math.ceil((3.5 * 2048) / 40) - 156);
 });
 
 test("once what expires has waited LATE, only light addresses pass, and only a little at each head", async (context) => {
@@ -139,6 +143,17 @@ test("once what expires has waited LATE, only light addresses pass, and only a l
   assert.equal(tills(), 2000 / 16);
   await carry(1, 1);
   assert.equal(tills(), 2000 / 16);
+});
+
+test("an address with a pace then has half of that little", async (context) => {
+  const { send, submit, fresh, flood, include, finalize } = start(context);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(260).map((it) => `${it} 0 4000 100`));
+  assert.deepEqual([flood(300, "newcomer"), flood(300, "shop")], [16, Math.ceil(2000 / 32) - 16]);
+  assert.equal(fresh(300).filter((it) => send(it, it)).length, 2000 / 16 - 63);
 });
 
 test("one sender's heavy run does not make the expiring long, as many senders' would", (context) => {

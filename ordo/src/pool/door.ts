@@ -100,11 +100,12 @@ export class Door {
     const own = this.waiting.get(address);
     const isLight = !own || (this.waiting.size <= FEW_ADDRESSES && own.places < SHORT_RUN);
     if (this.isEraTooShort(transaction)) return false;
-    if (this.areExpiringLong) return isLight && this.takenPlaces < this.littlePlaces;
-    if (isLight) return true;
+    const { areExpiringLong } = this;
+    if (isLight) return !areExpiringLong || this.takenPlaces < this.littlePlaces;
+    if (areExpiringLong && this.takenPlaces >= this.littlePlaces / 2) return false;
     // This node's own intake is then the limit, and no backlog would show it.
     if (queuedMillis > (isCrowded ? T / 4 : U) && !this.hasTimeForLate()) return false;
-    if (!isBacklogLong) return true;
+    if (!isBacklogLong && !areExpiringLong) return true;
     return this.waitMillis(own, own.places, this.paces.ofAddress(address)) < this.millisOf(SOON);
   }
 
