@@ -5,6 +5,9 @@ import java.util.TreeMap;
 
 /** A queue's places, by the number of the head at which each joined it. Not thread-safe. */
 final class AgedPlaces {
+  /** In place of a head's number, for places that count but have no age. */
+  static final long AGELESS = Long.MIN_VALUE;
+
   /** No refusal has helped what is older, and it must not keep others out for good. */
   private static final int OLDEST_BLOCKS = 64;
 

@@ -27,7 +27,7 @@ final class BusyCheck {
   private static final int MOST_PLACES_BY_TIP = 2;
 
   /** What a transaction whose nonce is unused says of itself. */
-  private record Claim(TransactionName name, long weight) {}
+  private record Bid(TransactionName name, long weight) {}
 
   /** No more pass before they have been weighed. */
   private static final int MOST_AT_ONCE = 64;
@@ -100,11 +100,11 @@ final class BusyCheck {
 
     private void screenByName(List<Integer> rest) {
       pool.atHead(
-          at -> claimsOf(at, rest.stream().map(this::transaction).toList()),
-          claims -> {
+          at -> bidsOf(at, rest.stream().map(this::transaction).toList()),
+          bids -> {
             for (int i = 0; i < rest.size(); i++) {
               int index = rest.get(i);
-              if (mayBeRefused(transaction(index), claims.get(i))) {
+              if (mayBeRefused(transaction(index), bids.get(i))) {
                 results[index] = waitLimit.refusal();
               } else {
                 pass(index);
@@ -137,32 +137,31 @@ final class BusyCheck {
   }
 
   /** Null for each that has no name, or whose nonce is used: it may have run, however long ago. */
-  private List<@Nullable Claim> claimsOf(Header at, List<Transaction> all) {
+  private List<@Nullable Bid> bidsOf(Header at, List<Transaction> all) {
     var names = pool.validator().names(at, all);
     return IntStream.range(0, all.size())
-        .<@Nullable Claim>mapToObj(i -> claimOf(at, all.get(i), names.get(i)))
+        .<@Nullable Bid>mapToObj(i -> bidOf(at, all.get(i), names.get(i)))
         .toList();
   }
 
-  private @Nullable Claim claimOf(
-      Header at, Transaction transaction, @Nullable TransactionName name) {
+  private @Nullable Bid bidOf(Header at, Transaction transaction, @Nullable TransactionName name) {
     if (name == null || Long.compareUnsigned(name.nonce(), pool.nonceAt(at, name.sender())) < 0) {
       return null;
     }
     // The weight matters only with a tip that could outbid, which most lack.
     boolean isTipped = Tips.canReplace(name.tip(), 0);
-    return new Claim(
+    return new Bid(
         name, isTipped ? pool.validator().weights(at, List.of(transaction)).getFirst() : 0);
   }
 
-  private boolean mayBeRefused(Transaction transaction, @Nullable Claim claim) {
+  private boolean mayBeRefused(Transaction transaction, @Nullable Bid bid) {
     KnownTransaction known = pool.known().get(transaction.hash());
-    return claim != null
+    return bid != null
         && transaction.encodedLength() <= Transaction.MAX_BYTES
         && !known.isPooledOrInBlock()
         && known.kept() == null
-        && !isAwaited(claim.name)
-        && !outbids(transaction, claim);
+        && !isAwaited(bid.name)
+        && !outbids(transaction, bid);
   }
 
   /** It replaces a payment, or is what its sender's later ones wait for. */
@@ -171,10 +170,9 @@ final class BusyCheck {
         || records.awaits(new SenderNonce(name.sender(), name.nonce()));
   }
 
-  private boolean outbids(Transaction transaction, Claim claim) {
-    return usualTip.isOutbidBy(claim.name.tip())
-        && waitLimit.backlog.placesOf(transaction.encodedLength(), claim.weight)
-            <= MOST_PLACES_BY_TIP
+  private boolean outbids(Transaction transaction, Bid bid) {
+    return usualTip.isOutbidBy(bid.name.tip())
+        && waitLimit.backlog.placesOf(transaction.encodedLength(), bid.weight) <= MOST_PLACES_BY_TIP
         && !waitLimit.endsTooSoon(transaction, pool.head().number());
   }
 }

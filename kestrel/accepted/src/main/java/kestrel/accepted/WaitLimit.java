@@ -11,6 +11,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.txpool.KnownTransaction;
+import kestrel.txpool.PooledTransaction;
 import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +188,11 @@ public final class WaitLimit {
   }
 
   Arrival kept(String address, KeptTransaction kept) {
-    Arrival arrival = new Arrival(address, backlog.placesOf(kept.known), kept.takenAt);
+    // A gap says nothing of how its address is served, and one refusal would cause the next.
+    boolean isBehindGap =
+        kept.known.pooled() instanceof PooledTransaction entry && !entry.isReady();
+    long since = isBehindGap ? AgedPlaces.AGELESS : kept.takenAt;
+    Arrival arrival = new Arrival(address, backlog.placesOf(kept.known), since);
     takenAtThisHead += arrival.places;
     count(arrival, 1);
     return arrival;

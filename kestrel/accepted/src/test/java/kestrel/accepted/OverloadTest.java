@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Transaction;
@@ -57,6 +58,17 @@ class OverloadTest extends RecordsFixture {
     }
     assertAllRanSoon();
     assertThat(carried).isGreaterThan(SLOTS * BLOCK * 8 / 10);
+  }
+
+  @Test
+  @KnownBug(value = "many-doors-expire-payments", failsWith = "what still waits")
+  void norDoManyNodesThatEachTakeTheirShare() {
+    start(24);
+    for (int slot = 0; slot < SLOTS / 2; slot++) {
+      chain.date = slot;
+      runSlot(2 * BLOCK, Integer.MAX_VALUE);
+    }
+    assertAllRanSoon();
   }
 
   @Test
@@ -148,7 +160,9 @@ class OverloadTest extends RecordsFixture {
 
   private void assertAllRanSoon() {
     long head = nodes.getFirst().pool().head().number();
-    assertThat(takenAt.values()).allMatch(since -> head - since < HALF_AN_ERA);
+    assertThat(takenAt.values())
+        .as("what still waits")
+        .allMatch(since -> head - since < HALF_AN_ERA);
     assertThat(longestWait).isLessThan(HALF_AN_ERA);
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -301,6 +302,32 @@ class WaitLimitTest extends RecordsFixture {
     assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(80);
     finalize(fill(BLOCK));
     assertThat(takenFrom(WALLET + 2, TILL)).as("all that it sends").isEqualTo(Byte.MAX_VALUE);
+  }
+
+  @Test
+  @KnownBug(value = "flood-refuses-busy-wallets", failsWith = "taken of what outranks the flood")
+  void whatLeavesAFloodMostOfEachBlockIsNotRefusedForIt() {
+    chain.lastBlock = 64;
+    takenFrom(WALLET, TILL);
+    finalize(fill(BLOCK));
+    IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 0, 0)));
+    chain.date++;
+    assertThat(takenFrom(WALLET + 1, TILL))
+        .as("taken of what outranks the flood")
+        .isEqualTo(Byte.MAX_VALUE);
+  }
+
+  @Test
+  void oneOldGapDoesNotCostAnAddressItsRoom() {
+    submit(sentBy(WALLET + 2, 1, 0), TILL);
+    finalizeEmptyBlocks(4);
+    takenFrom(WALLET, TILL);
+    finalize(fill(BLOCK));
+    floodUntilRefused();
+    chain.date++;
+    assertThat(takenFrom(WALLET + 1, TILL))
+        .as("taken of what outranks the flood")
+        .isEqualTo(Byte.MAX_VALUE);
   }
 
   private long takenFrom(int sender, String address) {
