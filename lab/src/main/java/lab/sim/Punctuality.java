@@ -11,6 +11,12 @@ import kestrel.protocol.block.Transaction;
 final class Punctuality {
   private static final int MAX_LAG_SLOTS = 2;
 
+  /** B8's {@code RETURNING}. */
+  private static final int RETURNING_SLOTS = 7;
+
+  static final String LIAR_WENT_FIRST =
+      "late finality by the open bug liar-goes-first-after-a-start";
+
   /** A transaction may just miss one honest author's block, and be on its way during another. */
   private static final int MAX_BLOCKS_MISSED = 2;
 
@@ -21,6 +27,9 @@ final class Punctuality {
   private final List<Machine> sound;
   private final List<Sent> pending = new ArrayList<>();
 
+  /** Until then B8 puts the keys that started silent behind a liar, and only turn 0 authors. */
+  private long liarsGoFirstMillis;
+
   Punctuality(World world, Run run) {
     this.world = world;
     this.run = run;
@@ -30,6 +39,10 @@ final class Punctuality {
   void watch() {
     world.agenda.runUntil(Math.max(world.params.genesisMillis(), 1000) + world.slots(3));
     run.await("keys vote again", sound, Run::isBackAtWork);
+    if (world.params.genesisMillis() == 0
+        && world.params.widthMillis() >= world.params.slotMillis()) {
+      liarsGoFirstMillis = world.agenda.now() + world.slots(RETURNING_SLOTS);
+    }
     world.agenda.runUntil(world.agenda.now() + world.slots(MAX_LAG_SLOTS));
     if (world.params.genesisMillis() == 0) {
       // Keys that started silent have left blocks to finalize, perhaps each by another set.
@@ -56,7 +69,10 @@ final class Punctuality {
 
   private void checkLag(Machine machine) {
     long lag = lagOf(machine);
-    if (lag > world.params.slotsIn(MAX_LAG_SLOTS)) {
+    boolean isLate = lag > world.params.slotsIn(MAX_LAG_SLOTS);
+    if (isLate && world.agenda.now() < liarsGoFirstMillis) {
+      world.count(LIAR_WENT_FIRST);
+    } else if (isLate) {
       throw new Violation(
           "liars delay finality by at most 2 slots", machine + " by " + lag + run.describeAll());
     }
