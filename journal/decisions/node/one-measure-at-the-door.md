@@ -27,17 +27,21 @@ Kept: the pace, of the network and of each address, and the rule for a socket th
 
 - The queue of the expiring counted every ready transaction. A `transferAll` with 260 heavy calls behind it would then have closed every door, for one fee a block. That is by reasoning.
 - Counting only each sender's next one cured that, but senders with runs behind many addresses then waited for 36 blocks in `OverloadTest`, against its bound of 32. So all count once the queue has aged.
+- Any tip above the median passed. A tester then had [596 of 800 tipped payouts expire](../../bugs/fixed/tipped-payouts-pass-the-door.md).
 
 ## What it costs
 
 - **An address with nothing waiting can now be refused,** when its payment or others might expire. No node can promise both.
-- An address that has had nothing finalized lately starts at 16 waiting, even if its payments outrank the flood. It grows from there with its own pace.
-- While a node is crowded it refuses an era with under 21 blocks left, or 26 on the fast preset. So a period of 16 needs a tip then.
+- An address that has had nothing finalized lately starts at 16 waiting, even if its payments outrank the flood. It grows with its own pace, to 80 and 240 in the next two blocks of the default preset.
+- What comes back after a refusal is no longer preferred, since there is one bound.
+- While a node is crowded it refuses an era with under 21 blocks left, or 26 on the fast preset. So a period of 16 cannot get in then.
+- A tip lets in only a transaction of one or two places.
 - An idle node takes 10,000 at once on the default preset, and 7,700 on the fast one, where it took 6,144.
 
 ## Limits
 
 - A payment that passes by its tip, or fills a gap, is not held back for the old ones. One that waits behind a gap expires if its sender does not fill that.
-- Light addresses keep a sixteenth of a block at each node. So more than 16 nodes, each offered that much from many addresses, can still starve the oldest.
+- Each node keeps a sixteenth of a block, half of it for light addresses alone. So more than 16 nodes, each offered that much from many addresses, [can still starve the oldest](../../bugs/open/many-doors-expire-payments.md).
+- Under a flood from many addresses, [a busy wallet that outranks it is refused](../../bugs/open/flood-refuses-busy-wallets.md) far more than before.
 - A flood with eras that comes through a node which refuses nothing now narrows every other node to that sixteenth, and to tips. Its sender pays for the blocks that it fills, but an old era is cheap.
 - A ready transaction that no author will take looks like one that is starved, for up to 64 blocks. It needs a genesis whose blocks are smaller than one transaction, or a rival that every author keeps and cannot run.
