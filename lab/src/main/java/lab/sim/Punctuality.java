@@ -67,10 +67,17 @@ final class Punctuality {
     return world.params.slotAt(world.agenda.now()) - machine.chain.checkpoint().header().slot();
   }
 
+  /** Whether empty slots made the lag, and not blocks that waited to be final. */
+  private boolean lacksBlocks(Machine machine) {
+    long waiting =
+        Run.consensusOf(machine).head().number() - machine.chain.checkpoint().header().number();
+    return waiting <= world.params.slotsIn(MAX_LAG_SLOTS);
+  }
+
   private void checkLag(Machine machine) {
     long lag = lagOf(machine);
     boolean isLate = lag > world.params.slotsIn(MAX_LAG_SLOTS);
-    if (isLate && world.agenda.now() < liarsGoFirstMillis) {
+    if (isLate && world.agenda.now() < liarsGoFirstMillis && lacksBlocks(machine)) {
       world.count(LIAR_WENT_FIRST);
     } else if (isLate) {
       throw new Violation(

@@ -271,7 +271,7 @@ final class Run {
             machine.process.engine.peers().stream().map(PeerSummary::address).toList());
   }
 
-  private static Consensus consensusOf(Machine machine) {
+  static Consensus consensusOf(Machine machine) {
     return requireNonNull(machine.process).engine.consensus();
   }
 
