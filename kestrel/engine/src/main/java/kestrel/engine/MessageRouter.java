@@ -247,7 +247,9 @@ public final class MessageRouter {
             yield result.good() == check.votes().size();
           }
           case SignatureCheck.OfHeartbeats check -> {
-            consensus.heartbeats(heartbeats.checked(check, result.good()));
+            List<Heartbeat> good = heartbeats.checked(check, result.good());
+            consensus.heartbeats(good);
+            rolls.workOutFrom(good);
             yield result.good() == check.heartbeats().size();
           }
           case SignatureCheck.OfWords check -> {

@@ -202,6 +202,11 @@ public abstract sealed class ConsensusView implements SyncView permits Consensus
     return parts.keys.holds(key);
   }
 
+  /** N8. */
+  public @Nullable Roll workOutRoll(Heartbeat held) {
+    return parts.rolls.workOut(held);
+  }
+
   public boolean wouldHold(Roll roll) {
     return parts.rolls.wouldHold(roll);
   }

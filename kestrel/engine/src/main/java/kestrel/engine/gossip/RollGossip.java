@@ -1,11 +1,13 @@
 package kestrel.engine.gossip;
 
+import java.util.List;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.SignatureCheck;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.engine.peers.Prices;
+import kestrel.protocol.vote.Heartbeat;
 import kestrel.protocol.wire.Feature;
 import kestrel.protocol.wire.Roll;
 
@@ -23,6 +25,15 @@ public final class RollGossip {
       Hash genesisHash = context.consensus.genesis().hash();
       context.charge(peer, Prices.SIGNATURE);
       context.emit(new Effect.Verify(new SignatureCheck.OfRoll(peer.id, roll, genesisHash)));
+    }
+  }
+
+  /** A node of 0.2.0 passes on a roll's heartbeat, but not its list. These have been checked. */
+  public void workOutFrom(List<Heartbeat> arrived) {
+    for (Heartbeat heartbeat : arrived) {
+      if (context.consensus.workOutRoll(heartbeat) instanceof Roll roll) {
+        context.consensus.roll(roll);
+      }
     }
   }
 

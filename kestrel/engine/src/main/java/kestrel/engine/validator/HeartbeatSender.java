@@ -102,7 +102,8 @@ public final class HeartbeatSender {
     }
     Beat plain =
         new Beat(votes.position(), slot, tree.head().header.hash(), value, standingOf(own));
-    Beat beat = isToMakeRoll(own, slot) ? rolls.make(plain) : rolls.nameLatest(plain);
+    Beat beat =
+        isToMakeRoll(own, slot) ? rolls.make(plain) : rolls.nameLatest(plain, tree.head().header);
     own.listening.noteSigned(beat, clock.timerMillis());
     keys.order(own, new SigningRequest.SignBeat(own.key, beat));
     return true;

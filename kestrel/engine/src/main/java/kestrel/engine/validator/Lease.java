@@ -1,5 +1,6 @@
 package kestrel.engine.validator;
 
+import kestrel.engine.forkchoice.SlotClock;
 import kestrel.protocol.block.ChainParams;
 
 /**
@@ -49,11 +50,16 @@ final class Lease {
     }
   }
 
-  /** S5: the log may be a copy, and its original's F as high as this head. */
-  void waitInStall(long headSlot, long nowMillis, long timerMillis) {
+  /**
+   * S5: the log may be a copy, and its original's F as high as this head. Or it may have gone back,
+   * after a fast clock had the key seal slots that were still to come when the process started.
+   */
+  void waitInStall(long headSlot, long nowMillis, long timerMillis, long startedMillis) {
     long leftMillis = params.slotStartMillis(lastSlot(headSlot) + 1) - nowMillis;
+    long aheadMillis = UNITS * params.unitMillis() + 2 * SlotClock.CLOCK_ERROR_MILLIS;
     waitForAnswer(timerMillis);
     waitUntilMillis = Math.max(waitUntilMillis, timerMillis + leftMillis);
+    waitUntilMillis = Math.max(waitUntilMillis, startedMillis + aheadMillis);
   }
 
   /** S5: a quorum has just come within earshot, and a twin's heartbeat may be about to. */

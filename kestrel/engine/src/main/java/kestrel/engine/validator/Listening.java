@@ -1,7 +1,10 @@
 package kestrel.engine.validator;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.block.Challenge;
 import kestrel.protocol.vote.Beat;
 import kestrel.protocol.wire.BoundedMap;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +18,15 @@ final class Listening {
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final int REMEMBERED_BEATS = 64;
 
+  private static final int REMEMBERED_VALUES = 8;
+
   private final long answerMillis;
 
   /** A twin that is still there beats again within this time. */
   private final long twoBeatsMillis;
 
   private final Set<Beat> signed = BoundedMap.newSet(REMEMBERED_BEATS);
+  private final Set<Challenge> values = BoundedMap.newSet(REMEMBERED_VALUES);
   private @Nullable Beat last;
   private long shownMillis = NEVER;
   private long heardUntilMillis = LONG_AGO;
@@ -34,6 +40,10 @@ final class Listening {
 
   void noteSigned(Beat beat, long timerMillis) {
     signed.add(beat);
+    if (!beat.challenge().equals(Challenge.NONE)) {
+      values.remove(beat.challenge());
+      values.add(beat.challenge());
+    }
     last = beat;
     shownMillis =
         beat.standing() == Beat.Standing.UNTRUSTED ? NEVER : Math.min(shownMillis, timerMillis);
@@ -41,6 +51,11 @@ final class Listening {
 
   boolean hasSigned(Beat beat) {
     return signed.contains(beat);
+  }
+
+  /** S8: whether this ascending list has a value that a heartbeat of the key has carried. */
+  boolean isHeardIn(List<Challenge> list) {
+    return values.stream().anyMatch(value -> Collections.binarySearch(list, value) >= 0);
   }
 
   /** Negative until its first heartbeat. */

@@ -186,6 +186,11 @@ public final class LocalValidators {
     return isNew(slot, Math.max(startedMillis, own.arrival.timerMillis()));
   }
 
+  /** On the timer, when the process started, as far as this key is concerned (S11.1, G13). */
+  long startedMillisOf(LocalValidator own) {
+    return own.listeningSinceMillis(startedMillis);
+  }
+
   /** S9, as if the process had started when this key came. */
   boolean isCaughtUp(LocalValidator own) {
     return own.arrival.generation() == Freshness.OF_PROCESS
@@ -268,7 +273,7 @@ public final class LocalValidators {
         && own.isTwins(beat)
         && heartbeats.agrees(beat)
         && beat.standing() != Beat.Standing.UNTRUSTED) {
-      long sinceMillis = own.listeningSinceMillis(startedMillis);
+      long sinceMillis = startedMillisOf(own);
       own.listening.hear(tree.hasFreshHead(beat, own.arrival.generation()), clock.timerMillis());
       if (!own.isAdmitted() && isNew(beat.slot(), sinceMillis)) {
         own.listening.yieldUnlessItOutranks(beat, own.voting, clock.timerMillis());
@@ -311,7 +316,8 @@ public final class LocalValidators {
     Map<Integer, Boolean> isVouched = new HashMap<>();
     boolean any = false;
     for (LocalValidator own : ready) {
-      if (isVouched.computeIfAbsent(own.arrival.generation(), this::isVouchedFor)) {
+      if (isVouched.computeIfAbsent(own.arrival.generation(), this::isVouchedFor)
+          && hasBeenHeard(own)) {
         own.resume(votes.position());
         any = true;
       }
@@ -436,6 +442,23 @@ public final class LocalValidators {
         beat.standing() != Beat.Standing.UNTRUSTED
             && (tree.hasFreshHead(beat, generation) || freshRolls.contains(beat.rollFold()))
             && !beat.position().isAfter(votes.position()));
+  }
+
+  /**
+   * S8. A roll of this node's shows only that its maker was heard. But a node that has over f
+   * members may wait long for another's, and is not meant to survive a twin.
+   */
+  private boolean hasBeenHeard(LocalValidator own) {
+    return own.listening.isHeardIn(tree.head().header.echo())
+        || rolls
+            .all()
+            .anyMatch(roll -> {
+              Key maker = roll.heartbeat().member();
+              return own.listening.isHeardIn(roll.values())
+                  && (maker.equals(own.key)
+                      || !holds(maker)
+                      || members().size() > votes.set().tolerated());
+            });
   }
 
   private long finalizedSlot() {

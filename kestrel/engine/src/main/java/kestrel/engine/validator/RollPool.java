@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.engine.api.News;
 import kestrel.engine.api.Outbox;
@@ -113,6 +114,7 @@ public final class RollPool {
     long period = params.periodOf(clock.slot());
     return heartbeats.hasQuorum()
         && params.periodOf(slot) == period
+        && !isPlain(period, head)
         && key.equals(Roll.makerOf(period, votes.set()))
         && held.stream().noneMatch(each -> each.period == period)
         && !Set.copyOf(head.echo()).containsAll(waitingValues(heartbeats.all()));
@@ -120,17 +122,17 @@ public final class RollPool {
 
   /** Gives the beat that names the new roll. */
   Beat make(Beat plain) {
-    List<Heartbeat> withCalls = new ArrayList<>(heartbeats.all());
-    withCalls.addAll(heartbeats.calls());
-    List<Challenge> values =
-        waitingValues(withCalls).stream().sorted().distinct().limit(Roll.MAX_VALUES).toList();
+    List<Challenge> values = list();
     unsigned = new Unsigned(plain.naming(Challenge.fold(values)), values);
     return unsigned.beat;
   }
 
   /** Gives the beat as it is, if there is no roll to name. */
-  Beat nameLatest(Beat plain) {
+  Beat nameLatest(Beat plain, Header head) {
     long period = params.periodOf(clock.slot());
+    if (isPlain(period, head)) {
+      return plain;
+    }
     return held.stream()
         .filter(each -> each.period <= period && heartbeats.agrees(each.beat()))
         .min(comparingLong((Held each) -> -each.period).thenComparing(Held::fold))
@@ -144,6 +146,31 @@ public final class RollPool {
         .filter(each -> freshness.generationOf(each.roll.values()) >= generation)
         .map(Held::fold)
         .collect(toSet());
+  }
+
+  Stream<Roll> all() {
+    return held.stream().map(Held::roll);
+  }
+
+  /** N8: the roll that this held heartbeat names, if its maker heard just what this node has. */
+  public @Nullable Roll workOut(Heartbeat heartbeat) {
+    Key maker = Roll.makerOf(params.periodOf(heartbeat.beat().slot()), votes.set());
+    List<Challenge> values = maker.equals(heartbeat.member()) ? list() : List.of();
+    return !values.isEmpty() && heartbeat.beat().rollFold().equals(Challenge.fold(values))
+        ? new Roll(heartbeat, values)
+        : null;
+  }
+
+  /** While blocks are made, every other period lets a node of 0.2.0 find each heartbeat's head. */
+  private boolean isPlain(long period, Header head) {
+    long age = period - params.periodOf(head.slot());
+    return period % 2 == 1 && (age == 0 || age == 1);
+  }
+
+  private List<Challenge> list() {
+    List<Heartbeat> withCalls = new ArrayList<>(heartbeats.all());
+    withCalls.addAll(heartbeats.calls());
+    return waitingValues(withCalls).stream().sorted().distinct().limit(Roll.MAX_VALUES).toList();
   }
 
   private static List<Challenge> waitingValues(List<Heartbeat> among) {

@@ -81,7 +81,11 @@ public record SealRules(
     if (begins && !own.isToldOfLaunch() && tree.head().number() == 0) {
       lease.waitForAnswer(clock.timerMillis());
     } else if (begins) {
-      lease.waitInStall(tree.head().header.slot(), clock.nowMillis(), clock.timerMillis());
+      lease.waitInStall(
+          tree.head().header.slot(),
+          clock.nowMillis(),
+          clock.timerMillis(),
+          keys.startedMillisOf(own));
     }
     return begins;
   }
