@@ -425,6 +425,11 @@ const EARLY: Stories = {
     s.tick(0, 2 * T, { voting: [], signed: s.asks([0], 0) });
     return s
       .tick(0, 4 * T, { voting: [] })
+      .roll(
+        [0, 1, 2].find((slot) => s.maker(slot) !== 0)!,
+        [FIRST],
+        { voting: [] },
+      )
       .heartbeats(beats, { voting: [0], signed: s.passedPrevotes([0], 1, genesis) });
   },
 };
@@ -613,7 +618,7 @@ const SEALS: Stories = {
     SKEW - 1,
   ),
 
-  "S4: a machine that is rolled back within a slot seals only the next": (s, genesis) => {
+  "S4: a machine that is rolled back within a slot seals only after its wait": (s, genesis) => {
     const beat = { challenge: SECOND };
     const signed = [...s.beats(ALL, 7), { header: s.child(genesis, 7).bytes }];
     s.start(authorOnly(...ALL)).tick(7, 0, { signed });
@@ -623,7 +628,11 @@ const SEALS: Stories = {
     const rest = ALL.filter((member) => member !== s.maker(8));
     s.tick(8, 0, { signed: s.asks([s.maker(8)], 8, naming) });
     s.tick(8, 3 * T, { voting: ALL, signed: s.asks(rest, 8, naming) });
-    return s.tick(8, 5 * T, authored(s.child(genesis, 8, { echo: [SECOND] })));
+    s.tick(8, 5 * T)
+      .tick(12, 3 * T, { signed: s.beats(ALL, 12, beat) })
+      .tick(13, 3 * T - 1);
+    const head = s.child(genesis, 13, { echo: [SECOND] });
+    return s.tick(13, 3 * T, { head, signed: [...s.beats(ALL, 13, beat), { header: head.bytes }] });
   },
 
   "S4: a led node seals alone up to 6 slots past F": ledAlone(106, true),

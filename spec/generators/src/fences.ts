@@ -7,6 +7,7 @@ import {
   onFreshChain,
   sealedIn,
   SECOND,
+  SKEW,
   T,
   timeOf,
   UNTRUSTED,
@@ -354,21 +355,22 @@ const WITHDRAWING: Stories = {
   },
 };
 
-/** The first author of slot 9 starts in slot 8, and resumes there with a head of that slot. */
-function resumedWith(s: Story, headSlot: number): Block {
+/** The first author of slot 9 starts in an earlier slot, and resumes in slot 8 with a head of that slot. */
+function resumedWith(s: Story, headSlot: number, startSlot = 2): Block {
   const own = s.author(9);
   const head = s.fresh(s.genesis, headSlot, { rank: s.rankWithout([own], headSlot) });
   const others = s.genesis.set.filter((it) => it !== own);
   const log = { ...sealedIn(8), floor: 1 };
-  s.start({ own: [own], now: timeOf(8), log }, { signed: s.asks([own], 8) }).tick(8, 2 * T);
+  s.start({ own: [own], now: timeOf(startSlot), log }, { signed: s.asks([own], startSlot) });
+  s.tick(8, 3 * T, { signed: s.asks([own], 8) });
   s.valid(head).heartbeats(s.beats(others, 8, { head }), { voting: [own] });
   return head;
 }
 
-function sealsInSlot9(s: Story, head: Block): Story {
+function sealsInSlot9(s: Story, head: Block, millis = 0): Story {
   const block = s.fresh(head, 9);
   const beat = s.beats([s.author(9)], 9, { head: block, challenge: FIRST });
-  return s.tick(9, 0, { signed: [{ header: block.bytes }, ...beat] });
+  return s.tick(9, millis, { signed: [{ header: block.bytes }, ...beat] });
 }
 
 /** The first author of slot 2 is admitted, and a block of slot 1 counts that claim. */
@@ -387,6 +389,11 @@ const SEALING: Stories = {
     return s.tick(9, 0, { head });
   },
 
+  "S5: nor until LEASE and twice SKEW after its process started": (s) => {
+    const head = resumedWith(s, 2, 3);
+    return sealsInSlot9(s.tick(9, 2 * SKEW - 1), head, 2 * SKEW);
+  },
+
   "S5: the wait is set once, and a later head does not lengthen it": (s) => {
     const head = s.child(resumedWith(s, 2), 6);
     return sealsInSlot9(s.valid(head), head);
@@ -395,7 +402,7 @@ const SEALING: Stories = {
   "S5: a key that becomes silent waits anew, even after a launch": (s, genesis) => {
     const own = s.author(2);
     const others = genesis.set.filter((it) => it !== own);
-    const head = s.child(genesis, 1, { echo: [FIRST, s.claim(own, 0, SECOND)] });
+    const head = s.child(genesis, 1, { echo: [FIRST, s.claim(own, 0, SECOND), s.claim(own, 1)] });
     const log = { term: NO_TERM, floor: 1, lastSlot: 1, claims: [s.claim(own, 0, SECOND)] };
     const view = { head, round: 2, challenge: s.claim(own, 1) };
     s.start({ own: [own], log })

@@ -150,7 +150,7 @@ export const PASSES: Stories = {
 
   "S8.1: so does a fresh change block, and the key votes in the new set": (s, genesis) => {
     const change = s.fresh(genesis, 1, { announce: [0, 1, 2, 4] });
-    const head = s.child(change, 2);
+    const head = s.fresh(change, 2);
     return resumed(s, head, change).finalize(change, 1, votingInNext(s, head));
   },
 };

@@ -222,7 +222,7 @@ function backupAfterLoss(status: string, seals: boolean): Stories[string] {
     const others = [0, 1, 2, 3].filter((member) => member !== own);
     s.start(authorOnly(own)).give(s.child(genesis, 8), status);
     const asks = (slot: number) => ({ signed: s.asks([own], slot, { challenge: SECOND }) });
-    s.restart(timeOf(7), EMPTY, asks(7)).tick(8, 3 * T, asks(8));
+    s.restart(timeOf(1), EMPTY, asks(1)).tick(8, 3 * T, asks(8));
     const block = s.child(genesis, 8, { rank: 1, echo: [SECOND] });
     s.roll(8, [SECOND]).heartbeats(s.beats(others, 8, { roll: [SECOND] }), { voting: [own] });
     return s.tick(8, 5 * T, seals ? authored(block) : {});
@@ -530,29 +530,33 @@ const BEATING: Stories = {
 
   "S8: a set of one makes a roll, resumes, and then seals": () => {
     const s = new Story(1);
-    const [a, roll] = [s.fresh(s.genesis, 9), [FIRST]];
+    const [a, roll] = [s.fresh(s.genesis, 13), [FIRST]];
     s.start({ own: [0], now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks([0], 7) });
     s.tick(7, 5 * T, SILENT);
     const passes = [1, 2].flatMap((round) => s.passes([0], round, s.genesis));
     s.tick(8, 0, { ...VOTING, round: 3, signed: [...s.asks([0], 8, { roll }), ...passes] });
-    const backing = s.beats([0], 9, { round: 3, challenge: FIRST, roll });
-    s.tick(9, -1).tick(9, 0, { caught_up: false, signed: [...backing, { header: a.bytes }] });
-    return s.tick(9, 2 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
+    const backing = { round: 3, challenge: FIRST };
+    s.tick(12, 3 * T, { signed: s.beats([0], 12, backing) }).tick(13, 2 * T - 1);
+    const signed = [{ header: a.bytes }, ...s.beats([0], 13, { ...backing, head: a })];
+    s.tick(13, 2 * T, { caught_up: false, signed });
+    return s.tick(13, 4 * T, { finalized: a, caught_up: true, signed: s.both([0], 3, a) });
   },
 
   "S8: three of four restart together, resume, seal and finalize": (s, genesis) => {
     const own = byKey(OTHERS);
     const but = (period: number) => own.filter((member) => member !== s.maker(period));
-    const [a, roll] = [s.fresh(genesis, 9), [FIRST]];
+    const [a, roll] = [s.fresh(genesis, 13, { rank: s.rankWithout([0], 13) }), [FIRST]];
     s.start({ own, now: timeOf(7), log: { lastSlot: 0 } }, { signed: s.asks(own, 7) });
     s.tick(8, -1).tick(8, 0, { ...SILENT, signed: s.asks([s.maker(8)], 8, { roll }) });
     const passes = [1, 2].flatMap((round) => s.passes(own, round, genesis));
     const naming = s.asks(but(8), 8, { roll });
     s.tick(8, 3 * T, { voting: own, round: 3, signed: [...naming, ...passes] });
-    const backing = { round: 3, challenge: FIRST, roll };
-    s.tick(9, 0, { signed: s.beats([s.maker(9)], 9, backing) });
-    s.tick(9, 3 * T, { signed: [...s.beats(but(9), 9, backing), { header: a.bytes }] });
-    return s.tick(9, 5 * T, { finalized: a, signed: s.both(own, 3, a) });
+    const backing = { round: 3, challenge: FIRST };
+    s.tick(12, 3 * T, { signed: s.beats(own, 12, backing) }).tick(13, 2 * T - 1);
+    s.tick(13, 2 * T, {
+      signed: [{ header: a.bytes }, ...s.beats(own, 13, { ...backing, head: a })],
+    });
+    return s.tick(13, 4 * T, { finalized: a, signed: s.both(own, 3, a) });
   },
 
   "S10: with auto_resume off, only a claim that is final ends the silence": (s, genesis) => {

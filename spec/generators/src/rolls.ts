@@ -1,6 +1,6 @@
 /** Scripts about making, holding and naming rolls, and resuming by them (S7.3, S8). */
 
-import { FIRST, foldOf, SECOND, Story, T, timeOf, UNTRUSTED } from "./story.js";
+import { byKey, FIRST, foldOf, SECOND, Story, T, timeOf, UNTRUSTED } from "./story.js";
 import type { Stories } from "./story.js";
 import { FAST, filled, range } from "./vector.js";
 
@@ -38,6 +38,34 @@ function vouching(list: (s: Story) => Buffer[], beat: object, resumes: boolean):
       .roll(7, roll, { voting: [] });
     s.heartbeats(s.beats([1], 7, { roll }), { voting: [] });
     return s.heartbeats(s.beats([2], 7, { roll, ...beat }), { voting: resumes ? [0] : [] });
+  };
+}
+
+/** Of seven members, the node has so many, and one of them makes the roll that all others name. */
+function ownRoll(count: number, allResume: boolean): Stories[string] {
+  return () => {
+    const s = new Story(7);
+    const maker = s.maker(8);
+    const rest = s.genesis.set.filter((member) => member !== maker);
+    const [own, others] = [byKey([maker, ...rest.slice(0, count - 1)]), rest.slice(count - 1)];
+    const roll = [FIRST];
+    s.start({ own, now: timeOf(7), log: { floor: 1 } }, { signed: s.asks(own, 7) });
+    s.heartbeats(s.beats(others, 7)).tick(7, 2 * T);
+    const later = own.filter((it) => it !== maker);
+    s.tick(8, 0, { signed: s.asks([maker], 8, { roll }) });
+    s.tick(8, 3 * T, { signed: s.asks(later, 8, { roll }) });
+    return s.heartbeats(s.beats(others, 8, { roll }), { voting: allResume ? own : [maker] });
+  };
+}
+
+/** Member 0 holds a roll, and beats in that slot with a head of that one. */
+function besideBlocks(slot: number, headSlot: number, names: boolean): Stories[string] {
+  return (s, genesis) => {
+    const head = s.child(genesis, headSlot);
+    const signed = s.asks([0], slot, { head, roll: names ? [X] : undefined });
+    started(s, 0).roll(7, [X]);
+    if (headSlot < slot) return s.valid(head).tick(slot, 3 * T, { signed });
+    return s.tick(slot).give(head, "valid", { signed });
   };
 }
 
@@ -107,6 +135,17 @@ export const ROLLS: Stories = {
     (s) => s.heartbeats(s.beats([MAKER], 9)).roll(8, [X]),
     [X],
   ),
+  "S7.3: none is named in an odd period whose head is of that period": besideBlocks(9, 9, false),
+  "S7.3: or of the one before": besideBlocks(9, 8, false),
+  "S7.3: but it is with an older head": besideBlocks(9, 7, true),
+  "S7.3: and in an even period": besideBlocks(8, 8, true),
+  "S7.3: nor is one made in a plain period": (s, genesis) => {
+    const head = s.child(genesis, 8);
+    started(s, s.maker(9))
+      .valid(head)
+      .heartbeats(s.asks([0, 1], 7, { challenge: X }));
+    return s.tick(9).tick(9, 3 * T, { signed: s.asks([s.maker(9)], 9, { head }) });
+  },
   "S7.3: it is named until it is stale": (s) => {
     started(s, 0).roll(7, [X]);
     s.tick(9, 3 * T, { signed: s.asks([0], 9, { roll: [X] }) });
@@ -127,7 +166,30 @@ export const ROLLS: Stories = {
   },
 
   "S8: heartbeats vouch by a roll that lists the challenge": vouching(() => [X, FIRST], {}, true),
-  "S8: or a value with the run": vouching((s) => [s.claim(0, 5)], {}, true),
+  "S8: or a value with the run": (s) => {
+    const roll = [s.claim(0, 5)];
+    started(s, 0)
+      .tick(7, 2 * T)
+      .roll(6, [FIRST])
+      .roll(7, roll, { voting: [] });
+    return s.heartbeats(s.beats(OTHERS, 7, { roll }), { voting: [0] });
+  },
+  "S8: but a key has not been heard by a value that it never carried": vouching(
+    (s) => [s.claim(0, 5)],
+    {},
+    false,
+  ),
+  "S8: nor by an echo below the head": (s, genesis) => {
+    const fresh = s.fresh(genesis, 1);
+    const head = s.child(fresh, 2);
+    started(s, 0)
+      .valid(fresh, head)
+      .tick(7, 2 * T);
+    s.heartbeats(s.beats(OTHERS, 7, { head }), { voting: [] });
+    return s.roll(7, [FIRST], { voting: [0] });
+  },
+  "S8: a node's own roll shows only that its maker was heard": ownRoll(2, false),
+  "S8: unless more than f members are the node's": ownRoll(3, true),
   "S8: but not by one of another process's": vouching(() => [SECOND], {}, false),
   "S8: nor by one that is not held": vouching(() => [FIRST], { roll: [FIRST, X] }, false),
   "S8: nor by a roll, from a later round": vouching(() => [FIRST], { round: 2 }, false),

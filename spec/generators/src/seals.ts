@@ -1,6 +1,16 @@
 /** Scripts about the lease, and who backs a key (S4). */
 
-import { authored, byKey, lateLaunch, NO_TERM, PREVOTE, sealedIn, SECOND, T } from "./story.js";
+import {
+  authored,
+  byKey,
+  FIRST,
+  lateLaunch,
+  NO_TERM,
+  PREVOTE,
+  sealedIn,
+  SECOND,
+  T,
+} from "./story.js";
 import {
   timeOf,
   unknown,
@@ -109,6 +119,10 @@ export const SEALS: Stories = {
   "S4: a node that is not caught up seals only once the last estimate is valid": (s, genesis) => {
     const [own, others, head] = [s.author(2), restarted(s), s.fresh(genesis, 1)];
     s.give(head, "header").votes(s.both(others, 1, head), { round: 2, caught_up: false });
+    s.roll(
+      [1, 2, 3].find((slot) => s.maker(slot) !== own)!,
+      [FIRST],
+    );
     s.heartbeats(s.beats(others, 2, { head, round: 2 }), { voting: [own] }).tick(2, 5 * T);
     const signed = [{ header: s.fresh(head, 2).bytes }, ...s.passedPrevotes([own], 2, head)];
     return s.give(head, "valid", { finalized: head, signed });
