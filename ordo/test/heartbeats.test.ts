@@ -4,11 +4,18 @@ import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { test } from "node:test";
 import { ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
-import { heartbeatMessage, VOTING, type Heartbeat } from "../src/core/codec/votes.js";
+import {
+  foldOf,
+  heartbeatMessage,
+  TRUSTED,
+  VOTING,
+  type Heartbeat,
+} from "../src/core/codec/votes.js";
 import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import { HeartbeatGossip } from "../src/network/heartbeats.js";
 import type { Frames } from "../src/network/link.js";
 import { decodeMessage, type Message } from "../src/network/messages.js";
+import { RollGossip } from "../src/network/rolls.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { member } from "./testnet.js";
 
@@ -17,7 +24,7 @@ const keys = MEMBERS.map((index) => member(index).key);
 const genesis = genesisHeader({ ...FULL_PRESET, genesisMillis: 0 }, ZERO_HASH, keys);
 const FRAME_HEADER_BYTES = 3;
 
-function beatOf(index: number, slot = 10, round = 1): Heartbeat {
+function beatOf(index: number, slot = 10, round = 1, changes: Partial<Heartbeat> = {}): Heartbeat {
   const beat = {
     setId: 0,
     round,
@@ -25,6 +32,7 @@ function beatOf(index: number, slot = 10, round = 1): Heartbeat {
     head: ZERO_HASH,
     challenge: ZERO_CHALLENGE,
     standing: VOTING,
+    ...changes,
   };
   const pair = member(index);
   return { ...beat, key: pair.key, signature: pair.sign(heartbeatMessage(genesis.hash, beat)) };
@@ -36,13 +44,16 @@ function start() {
   const begun = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
   const consensus = new Consensus(genesis, emptyChain(genesis), [], begun);
   const peers = Object.assign(new EventEmitter(), { connected: new Set() });
-  const gossip = new HeartbeatGossip({ consensus, on() {}, wake() {} } as never, peers as never);
+  const node = { consensus, on() {}, wake() {} } as never;
+  const gossip = new HeartbeatGossip(node, peers as never);
+  new RollGossip(node, peers as never, gossip);
   function connect(round = 1) {
     const heard: Heartbeat[] = [];
     const peer = {
       status: { setId: 0, round },
       allowance: { wantedBytes: 2 ** 20 },
       isClogged: false,
+      knows: () => false,
       send({ frames }: Frames) {
         const bytes = Buffer.concat(frames).subarray(FRAME_HEADER_BYTES);
         heard.push(...(decodeMessage(bytes) as Message<"heartbeats">).heartbeats);
@@ -60,7 +71,7 @@ function start() {
     peers.emit("status", peer);
     return peer;
   }
-  return { connect, peers };
+  return { connect, peers, consensus };
 }
 
 test("however many are held, each goes once to each follower but those that sent it", () => {
@@ -111,4 +122,22 @@ test("they wait for a congested link, which then gets only those that are still 
   source.says(beatOf(0));
   follower.isClogged = false;
   assert.equal(follower.hears(), 2);
+});
+
+test("a roll is worked out from its maker's heartbeat, if that names the list of the waiting", () => {
+  const { connect, consensus } = start();
+  const maker = keys.indexOf(consensus.rolls["makerOf"](10));
+  const values = ["01", "02"].map((it) => `0x${it.repeat(16)}`);
+  const source = connect();
+  const waiting = (challenge: string, index: number) =>
+    beatOf((maker + 1 + index) % keys.length, 10, 1, { standing: TRUSTED, challenge });
+  source.says(...values.map(waiting));
+  const naming = (list: string[]) => ({ head: ZERO_HASH.slice(0, 34) + foldOf(list).slice(2) });
+  source.says(beatOf(maker, 10, 1, naming(values.slice(1))));
+  assert.equal(consensus.rolls.all.length, 0);
+  source.says(beatOf(maker, 10, 1, naming(values)));
+  assert.deepEqual(
+    consensus.rolls.all.map((it) => it.values),
+    [values],
+  );
 });

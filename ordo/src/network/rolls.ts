@@ -16,11 +16,20 @@ export class RollGossip {
   ) {
     node.on("roll", (roll) => this.send(roll));
     peers.on("roll", (peer, { heartbeat, values }) => this.take(peer, { heartbeat, values }));
+    // A node of version 0.2.0 passes on the maker's heartbeat, but no roll.
+    peers.on("heartbeats", (_, { heartbeats }) => {
+      const roll = node.consensus.rolls.workOut(heartbeats);
+      if (roll) this.hold(roll);
+    });
   }
 
   private take(from: Peer, roll: Roll): void {
-    const { consensus } = this.node;
     this.heartbeats.take(from, { heartbeats: [roll.heartbeat] });
+    this.hold(roll, from);
+  }
+
+  private hold(roll: Roll, from?: Peer): void {
+    const { consensus } = this.node;
     if (!consensus.rolls.wants(roll)) return;
     ensure(consensus.takeRoll(roll), "a roll has a bad signature");
     this.send(roll, from);

@@ -8,7 +8,7 @@ import type { Challenge, Key } from "../codec/block.js";
 import type { KeyPair } from "../crypto.js";
 import { compareClaims, runOf } from "../signing/claim.js";
 import type { SigningLog } from "../signing/log.js";
-import { STALL_UNITS, type Clock } from "./clock.js";
+import { CLOCK_SPREAD_MILLIS, STALL_UNITS, type Clock } from "./clock.js";
 import { isInWindow, type Counted, type Move } from "./counting.js";
 import { comparePositions, type Position } from "./set.js";
 import { ABSENCE_UNITS, LEASE_UNITS } from "./slots.js";
@@ -32,6 +32,7 @@ interface Holder {
   readonly admitted: boolean;
   readonly wasVoting: boolean;
   readonly wasAdmitted: boolean;
+  readonly startTimer: number;
   mayRegainTrust: boolean;
   yields(clock: Clock): boolean;
   admit(): void;
@@ -298,7 +299,11 @@ export abstract class Claimant {
   protected endOfWait(): number {
     const { clock, slots, tree } = this.node;
     const lastSlot = tree.head.header.slot + slots.inSlots(LEASE_UNITS);
-    return clock.timer + Math.max(slots.start(lastSlot + 1) - clock.now, 2 * slots.T);
+    return Math.max(
+      clock.timer + Math.max(slots.start(lastSlot + 1) - clock.now, 2 * slots.T),
+      // A log that has gone back with its machine may have forgotten seals by a fast clock.
+      this.signer.startTimer + LEASE_UNITS * slots.U + 2 * CLOCK_SPREAD_MILLIS,
+    );
   }
 
   private standBack(): void {

@@ -1,6 +1,7 @@
 /** The rules of F9 by which a silent key comes back (S8, S16). */
 
 import { UNTRUSTED, type Heartbeat } from "../codec/votes.js";
+import type { Signer } from "../signing/signer.js";
 import type { Consensus } from "./consensus.js";
 import type { Firing } from "./effects.js";
 import { comparePositions } from "./set.js";
@@ -26,6 +27,19 @@ export function tellRejoined(node: Consensus): Firing | undefined {
   return node.isRejoinedDue() ? [{ type: "saveRounds" }, { type: "rejoined" }] : undefined;
 }
 
+/** S8: silence shows that a key has no twin only if its own heartbeats get through. */
+function testOfHearing(node: Consensus): (signer: Signer) => boolean {
+  const echo = new Set(node.tree.head.header.echo);
+  const rolls = node.rolls.all.map(({ heartbeat, values }) => {
+    const countsForAll = !node.signer(heartbeat.key) || node.beaters.length > node.set.f;
+    return { maker: heartbeat.key, values: new Set(values), countsForAll };
+  });
+  return ({ key, ownValues }) => {
+    const lists = rolls.filter((it) => it.countsForAll || it.maker === key).map((it) => it.values);
+    return [...ownValues].some((value) => [echo, ...lists].some((list) => list.has(value)));
+  };
+}
+
 /** S8 */
 export function resume(node: Consensus): Firing | undefined {
   const { tree, position } = node;
@@ -39,7 +53,9 @@ export function resume(node: Consensus): Firing | undefined {
     (!!tree.headOf(beat)?.isFresh || namesFreshRoll(beat)) &&
     comparePositions(beat, position) <= 0;
   if (node.heartbeats.members(reassures) < node.set.t) return undefined;
-  for (const signer of due) {
+  const heard = due.filter(testOfHearing(node));
+  if (heard.length === 0) return undefined;
+  for (const signer of heard) {
     signer.startVoting();
     signer.resumed = { at: position, isCleared: false };
   }

@@ -20,10 +20,19 @@ type Held = Roll & { fold: Challenge; period: number; atTimer: number };
 
 const namedBy = ({ head }: Beat): Challenge => `0x${head.slice(PREFIX_LENGTH)}`;
 
+const waitingIn = (beats: Heartbeat[]) =>
+  beats
+    .filter(({ standing, challenge }) => standing === TRUSTED && challenge !== ZERO_CHALLENGE)
+    .map(({ challenge }) => challenge);
+
 export class Rolls {
   private held: Held[] = [];
 
   constructor(private readonly node: View & { readonly isRunning: boolean }) {}
+
+  get all(): readonly Roll[] {
+    return this.held;
+  }
 
   /** All but the signature. */
   wants({ heartbeat, values }: Roll): boolean {
@@ -59,19 +68,41 @@ export class Rolls {
     if (slots.periodOf(slot) !== period || heartbeats.byMember.size < set.t) return undefined;
     if (this.held.some((it) => it.period === period) || key !== this.makerOf(period))
       return undefined;
-    const waiting = (beats: Heartbeat[]) =>
-      beats
-        .filter(({ standing, challenge }) => standing === TRUSTED && challenge !== ZERO_CHALLENGE)
-        .map(({ challenge }) => challenge);
-    const ofMembers = waiting(heartbeats.all);
-    if (ofMembers.every((value) => tree.head.header.echo?.includes(value))) return undefined;
-    return [...new Set([...ofMembers, ...waiting(heartbeats.calls)])].sort().slice(0, MAX_ROLL);
+    const isEchoed = (value: Challenge) => tree.head.header.echo?.includes(value);
+    return this.isPlain || waitingIn(heartbeats.all).every(isEchoed) ? undefined : this.list;
+  }
+
+  private get list(): Challenge[] {
+    const { all, calls } = this.node.heartbeats;
+    return [...new Set(waitingIn([...all, ...calls]))].sort().slice(0, MAX_ROLL);
+  }
+
+  /** A node of version 0.2.0 cannot find the head of a heartbeat that names a roll. */
+  private get isPlain(): boolean {
+    const { clock, slots, tree } = this.node;
+    const period = slots.periodOf(clock.slot);
+    return period % 2 === 1 && [period, period - 1].includes(slots.periodOf(tree.head.header.slot));
+  }
+
+  /** N8: a maker's heartbeat among these, with the list that this node would have made. It may name another. */
+  workOut(heartbeats: Heartbeat[]): Roll | undefined {
+    const { clock, slots } = this.node;
+    const periods = [-1, 0, 1].map((step) => Math.max(slots.periodOf(clock.slot) + step, 0));
+    const makers = new Map(periods.map((period) => [period, this.makerOf(period)]));
+    const heartbeat = heartbeats.find((beat) => {
+      const period = slots.periodOf(beat.slot);
+      const isNamed = (held: Held) => held.period === period && held.fold === namedBy(beat);
+      return makers.get(period) === beat.key && !this.held.some(isNamed);
+    });
+    const values = heartbeat ? this.list : [];
+    return heartbeat && values.length > 0 ? { heartbeat, values } : undefined;
   }
 
   /** The `head` of a heartbeat. It names the roll that it makes, or else the latest. */
   headField(made?: Challenge[]): Hash {
     const { clock, heartbeats, slots, tree } = this.node;
     const { hash } = tree.head.header;
+    if (this.isPlain) return hash;
     const [latest] = this.held
       .filter((it) => heartbeats.agrees(it.heartbeat) && it.period <= slots.periodOf(clock.slot))
       .sort((a, b) => b.period - a.period || (a.fold < b.fold ? -1 : 1));

@@ -1,6 +1,6 @@
 /** One of the node's keys, with its log and its way back from silence (S2, S6, S7). */
 
-import type { Challenge, Hash, Key } from "../codec/block.js";
+import { ZERO_CHALLENGE, type Challenge, type Hash, type Key } from "../codec/block.js";
 import {
   heartbeatMessage,
   textOf,
@@ -18,6 +18,8 @@ import type { KeyPair } from "../crypto.js";
 import type { SigningLog } from "./log.js";
 
 const REMEMBERED_BEATS = 64;
+/** S8 asks for 8. */
+const REMEMBERED_VALUES = 64;
 /** For how long a key listens, or yields, after it has heard a twin. */
 const TWIN_UNITS = 2;
 
@@ -39,7 +41,7 @@ export class Signer {
   shownAtTimer?: number;
   private heardTwinAtTimer = -Infinity;
   private outrankedAtTimer = -Infinity;
-  /** G8.1: when a pair's node last started. */
+  /** G8.1, S5: when a pair's node last started, or the key came. */
   startTimer = 0;
   /** Set until the operator has been told. */
   isUsedElsewhere = false;
@@ -54,6 +56,8 @@ export class Signer {
   private lastCarried?: "fold" | "carried";
   /** What this process's heartbeats said, oldest first. */
   private readonly ownBeats = new Set<string>();
+  /** The values that they carried, the latest last (S8). */
+  readonly ownValues = new Set<Challenge>();
 
   /** There is no `pair` if a signer holds the key (G2). It says which Beats are `strangers` (G8.1). */
   constructor(
@@ -98,12 +102,15 @@ export class Signer {
 
   /** For each heartbeat that it signs, or asks a signer for. */
   noteBeat(beat: Beat, timer: number): void {
-    const { ownBeats } = this;
+    const { ownBeats, ownValues } = this;
     this.lastBeat = beat;
     this.lastCarried = (["fold", "carried"] as const).find((it) => this[it] === beat.challenge);
     if (this.lastCarried) this[this.lastCarried] = undefined;
     if (beat.challenge === this.claimant!.claim) this.sentClaim = beat.challenge;
     this.shownAtTimer = beat.standing === UNTRUSTED ? undefined : (this.shownAtTimer ?? timer);
+    ownValues.delete(beat.challenge);
+    if (beat.challenge !== ZERO_CHALLENGE) ownValues.add(beat.challenge);
+    if (ownValues.size > REMEMBERED_VALUES) ownValues.delete(ownValues.values().next().value!);
     ownBeats.add(textOf(beat));
     if (ownBeats.size > REMEMBERED_BEATS) ownBeats.delete(ownBeats.values().next().value!);
   }
