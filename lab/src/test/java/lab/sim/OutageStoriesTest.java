@@ -491,9 +491,8 @@ class OutageStoriesTest {
   }
 
   @Test
-  @KnownBug(value = "old-relays-pass-no-roll", failsWith = "Violation: not on [")
   void keysResumeBehindSuchARelay() {
-    assertThat(assertDoesNotThrow(() -> tell("restart behind an old relay", 1)))
+    assertThat(tell("restart behind an old relay", 4))
         .allMatch(slots -> slots <= 13);
   }
 

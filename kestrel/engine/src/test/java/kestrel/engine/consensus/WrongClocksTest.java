@@ -99,7 +99,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @KnownBug(value = "other-ways-to-sign-twice", failsWith = "seals of that slot")
   void aRestoredMachineDoesNotSealAgainASlotThatItsFastClockHadReached() {
     Story story = new Story(4, 0);
     long slot = story.slotWhere(0, 0, Story.LEASE_SLOTS + 3);
