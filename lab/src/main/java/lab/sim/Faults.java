@@ -7,6 +7,7 @@ import kestrel.files.MemoryDisk;
 import kestrel.protocol.wire.Announce;
 import kestrel.protocol.wire.Message;
 import kestrel.protocol.wire.Votes;
+import kestrel.signer.Signer;
 import lab.Dice;
 
 /** Strikes at random, until the world is healed. */
@@ -69,7 +70,7 @@ final class Faults {
     }
     for (Machine machine : world.machines) {
       if (machine.role == Scenario.Role.FORGETFUL || scenario.has(Fault.LOST_CHAINS)) {
-        every(world.slots(dice.oneOf(3, 3, 12)), () -> machine.backUp(world.agenda.now()));
+        every(world.slots(dice.oneOf(3, 3, 12)), () -> machine.backUp());
       }
       if (machine.role == Scenario.Role.DOOMED) {
         later(dice.between(0, world.slots(scenario.faultySlots())), () -> retire(machine));
@@ -299,7 +300,7 @@ final class Faults {
       machine.mirror = backup == null ? new MemoryDisk() : backup.mirror().copy();
       machine.autoResume &= dice.percent(50);
       if (backup != null && machine.autoResume) {
-        world.rollbacks.struck(machine, backup.takenMillis());
+        machine.seeds.stream().map(Signer::keyOf).forEach(world.promises::rolledBack);
       }
     }
   }

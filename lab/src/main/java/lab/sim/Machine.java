@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlasts a process: an address, an identity, perhaps a key, and three disks. */
 final class Machine {
-  record Backup(ChainDisk chain, MemoryDisk log, MemoryDisk mirror, long takenMillis) {}
+  record Backup(ChainDisk chain, MemoryDisk log, MemoryDisk mirror) {}
 
   final int index;
   final Scenario.Role role;
@@ -78,8 +78,8 @@ final class Machine {
     return requireNonNull(process).rounds;
   }
 
-  void backUp(long nowMillis) {
-    backup = new Backup(chain.copy(), log.copy(), mirror.copy(), nowMillis);
+  void backUp() {
+    backup = new Backup(chain.copy(), log.copy(), mirror.copy());
   }
 
   @Override

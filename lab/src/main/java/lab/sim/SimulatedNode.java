@@ -428,7 +428,6 @@ final class SimulatedNode {
       case Effect.Sign(List<SigningRequest> orders) -> {
         world.twinPromises.ordered(this, orders);
         world.termPromises.ordered(this, orders);
-        world.rollbacks.ordered(this, orders);
         world.passPromises.ordered(this, orders);
         after(workMillis(), () -> sign(orders));
       }

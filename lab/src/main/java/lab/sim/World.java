@@ -34,7 +34,6 @@ final class World {
   final TermPromises termPromises = new TermPromises(this);
   final PassPromises passPromises = new PassPromises(this);
   final KeyOperator keyOperator = new KeyOperator(this);
-  final Rollbacks rollbacks = new Rollbacks(this);
   final Set<MemoryDisk> sharedMirrors = new HashSet<>();
   final List<Machine> machines = new ArrayList<>();
   final @Nullable PairPlan pairs;

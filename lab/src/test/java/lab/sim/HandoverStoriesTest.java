@@ -118,7 +118,7 @@ class HandoverStoriesTest {
       IntStream.range(2, 20).forEach(epoch -> seat(epoch, 0, 1, 4, 7));
       List<Machine> restored = List.of(world.machines.get(0), world.machines.get(4));
       comeToTheLastBlock();
-      restored.forEach(each -> each.backUp(world.agenda.now()));
+      restored.forEach(each -> each.backUp());
       IntStream.of(1, 2, 3, 6)
           .mapToObj(world.machines::get)
           .forEach(each -> requireNonNull(each.process).kill());

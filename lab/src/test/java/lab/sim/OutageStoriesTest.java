@@ -251,13 +251,13 @@ class OutageStoriesTest {
     void restoreAMachineThatVotedUnheard() {
       Machine restored = members.getLast();
       stop(members.subList(0, tolerated + 1));
-      restored.backUp(world.agenda.now());
+      restored.backUp();
       cut(List.of(restored), members);
       pass(4);
       stop(members);
       restoreFolder(restored);
       restored.mirror = requireNonNull(restored.backup).mirror().copy();
-      world.rollbacks.struck(restored, restored.backup.takenMillis());
+      world.promises.rolledBack(Signer.keyOf(restored.seeds.getFirst()));
       world.wires.mend();
       pass(1);
       members.forEach(world::start);
@@ -265,7 +265,7 @@ class OutageStoriesTest {
 
     void restoreOldFoldersOnOverAThird(boolean haveRestartedSince) {
       List<Machine> restored = members.subList(0, tolerated + 1);
-      restored.forEach(machine -> machine.backUp(world.agenda.now()));
+      restored.forEach(machine -> machine.backUp());
       if (haveRestartedSince) {
         stop(restored);
         restored.forEach(world::start);

@@ -8,8 +8,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import kestrel.crypto.Key;
 import kestrel.engine.validator.KeyState;
 import kestrel.protocol.block.ChainParams;
+import kestrel.protocol.wire.Heartbeats;
 import kestrel.signer.Signer;
 import lab.Dice;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,10 @@ class SiteStoriesTest {
         case "one" -> story.restart(story.hidden.subList(0, 1));
         case "site" -> story.restart(story.hidden);
         case "all" -> story.restart(story.world.machines);
+        case "unheard twins" -> {
+          story.loseTheTwinsHeartbeats();
+          story.startTwinsInAStall();
+        }
         default -> story.startTwinsInAStall();
       }
       return story.slotsUntilAllVote();
@@ -86,6 +92,14 @@ class SiteStoriesTest {
       machines.forEach(machine -> requireNonNull(machine.process).kill());
       pass(1);
       machines.forEach(world::start);
+    }
+
+    /** As sentries of version 0.3.0 may. Their challenges and claims still get through. */
+    void loseTheTwinsHeartbeats() {
+      Key key = Signer.keyOf(twins.getFirst().seeds.getFirst());
+      world.wires.withhold((to, message) -> open.contains(to)
+          && message instanceof Heartbeats batch
+          && batch.heartbeats().stream().anyMatch(heartbeat -> heartbeat.member().equals(key)));
     }
 
     /** A hidden validator and a copy of its files start while the site is down. */
@@ -155,5 +169,10 @@ class SiteStoriesTest {
   @Test
   void twinsBehindSentriesOfTheirOwnNeverBothVote() {
     assertThat(tell("twins")).containsOnly(0L);
+  }
+
+  @Test
+  void norDoThoseWhoseHeartbeatsNeverLeave() {
+    assertThat(tell("unheard twins")).containsOnly(0L);
   }
 }
