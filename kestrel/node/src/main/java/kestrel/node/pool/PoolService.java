@@ -205,6 +205,14 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     return saved;
   }
 
+  /** N15.5. */
+  public void adopt(Effect.AdoptCopies adoption) {
+    admitting.execute(() -> {
+      accepted.adoptAllBut(adoption.present());
+      saveChanges();
+    });
+  }
+
   public TransactionPool pool() {
     return pool;
   }
@@ -363,6 +371,11 @@ public final class PoolService implements TransactionPool.Listener, AcceptedTran
     @Override
     public List<@Nullable TransactionName> names(Header at, List<Transaction> transactions) {
       return importer.names(at, transactions);
+    }
+
+    @Override
+    public List<Long> weights(Header at, List<Transaction> transactions) {
+      return importer.weights(at, transactions);
     }
 
     @Override

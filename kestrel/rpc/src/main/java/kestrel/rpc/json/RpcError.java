@@ -36,6 +36,14 @@ public final class RpcError extends RuntimeException {
     return new RpcError(1016, "No room", why);
   }
 
+  /** For a submission, which may have run: now, or when it was sent before (R6.3). */
+  static RpcError unanswered(String why) {
+    return new RpcError(
+        4006,
+        "not confirmed",
+        why + "; it may have run, so send the same bytes again by themselves");
+  }
+
   static RpcError parse() {
     return new RpcError(-32700, "Parse error", null);
   }
@@ -50,6 +58,14 @@ public final class RpcError extends RuntimeException {
 
   public static RpcError internal(String why) {
     return new RpcError(-32603, "Internal error", why);
+  }
+
+  /** R3: it says nothing of what was asked, and the next try or another node may well answer. */
+  static RpcError localFault() {
+    return new RpcError(
+        4005,
+        "behind; retry the request as if it had timed out",
+        "this node met a fault of its own disk or memory; ask again, or elsewhere");
   }
 
   public RpcError after(Wait newWait) {
