@@ -12,27 +12,33 @@ import kestrel.protocol.block.ChainParams;
 public final class ImportPace {
   private static final int REMEMBERED_BLOCKS = 8;
   private static final int TOO_MANY_SLOW = 3;
+  private static final int PAUSE_UNITS = 2;
 
   private final BlockTree tree;
   private final SlotClock clock;
   private final Predicate<LiveBlock> isBacked;
   private final long slowMillis;
+  private final long pauseMillis;
   private final HeavySlots heavySlots;
 
   /** One bit for each of the last blocks that became valid, set if it was slow. */
   private int wereSlow;
+
+  private long lastValidMillis;
 
   public ImportPace(
       ChainParams params, BlockTree tree, SlotClock clock, Predicate<LiveBlock> isBacked) {
     this.tree = tree;
     this.clock = clock;
     this.isBacked = isBacked;
+    this.pauseMillis = PAUSE_UNITS * params.unitMillis();
     this.heavySlots = new HeavySlots(params);
     this.slowMillis = Math.min(2 * params.slotMillis() / 5, params.gossipMillis() / 2);
   }
 
   public void noteValid(LiveBlock block) {
     wereSlow = (wereSlow << 1 | (isSlow(block) ? 1 : 0)) & ((1 << REMEMBERED_BLOCKS) - 1);
+    lastValidMillis = clock.timerMillis();
     heavySlots.noteImported(block.header.slot(), clock.timerMillis() - block.wholeMillis);
   }
 
@@ -45,8 +51,10 @@ public final class ImportPace {
     return heavySlots.callForGivingWay(slot, tree.head().header.slot());
   }
 
+  /** Only new blocks show that it has got quicker, and none may come until a key is able. */
   public boolean keepsUp() {
-    return Integer.bitCount(wereSlow) < TOO_MANY_SLOW
+    boolean haveBlocksStopped = clock.timerMillis() - lastValidMillis > pauseMillis;
+    return (haveBlocksStopped || Integer.bitCount(wereSlow) < TOO_MANY_SLOW)
         && tree.blocks().stream()
             .noneMatch(
                 block -> block.status == BlockStatus.WHOLE && isSlow(block) && block.isReady());

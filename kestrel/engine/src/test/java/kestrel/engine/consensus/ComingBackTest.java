@@ -421,16 +421,19 @@ class ComingBackTest {
   }
 
   @Test
-  void butNotInASlotThatHadBegunWhenItStarted() {
+  void butNotInTheLeaseThatFollowsItsStart() {
     Story story = new Story(4, 0);
     long slot = story.slotWhere(0, 0, 20);
     story.now = Story.PARAMS.slotStartMillis(slot);
     story.restart();
-    story.beat(1, 2, 3);
-    story.at(story.now + 5 * Story.T);
+    story.idle(Story.LEASE_SLOTS, 1, 2, 3);
+    story.at(Story.PARAMS.slotStartMillis(slot) + Story.START_WAIT - 1);
+    assertThat(story.isVoting()).isTrue();
     assertThat(story.sealed).isEmpty();
 
-    assertThat(sealsAmong(story, 1, 1, 1)).hasSize(1);
+    story.idle(1, 1, 2, 3);
+
+    assertSealedOneChainOn(story.genesis, story);
   }
 
   @Test

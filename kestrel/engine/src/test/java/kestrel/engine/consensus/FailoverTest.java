@@ -207,8 +207,10 @@ class FailoverTest {
     story.restart();
     comeBackFrom(Absence.LEFT_BEHIND_IN_ROUNDS);
     story.sealed.clear();
+    story.idle(Story.LEASE_SLOTS, 1, 2, 3);
+    assertThat(story.sealed).as("seals in the wait after a start (S5)").isEmpty();
 
-    story.idle(4, 1, 2, 3);
+    story.idle(1, 1, 2, 3);
 
     assertThat(story.sealed).isNotEmpty();
   }

@@ -71,6 +71,9 @@ final class Story {
 
   static final int LEASE_SLOTS = 6;
 
+  /** S5: a key that resumes seals nothing for so long after a start. */
+  static final long START_WAIT = LEASE_SLOTS * SLOT + 2000;
+
   private static final long FAR_ROUND = 1_000_000;
 
   final Header genesis;
@@ -89,6 +92,7 @@ final class Story {
   @SuppressWarnings("NullAway.Init") // Making the node sets it.
   KeyHolder.Parts parts;
 
+  private long startedMillis;
   long now = PARAMS.genesisMillis() - 3000;
 
   private final Map<Key, SigningKey> secrets = new HashMap<>();
@@ -229,7 +233,8 @@ final class Story {
 
   /** S5: member 0's next slot in which it may seal, if it has just restarted and hears a quorum. */
   long ownSlotAfterWait() {
-    return slotWhere(0, 0, Math.max(node.clock().slot(), node.head().slot() + LEASE_SLOTS));
+    long waitedSlot = Math.max(PARAMS.slotAt(startedMillis + START_WAIT), node.head().slot() + LEASE_SLOTS);
+    return slotWhere(0, 0, Math.max(node.clock().slot(), waitedSlot));
   }
 
   /** A signer holds this member's key from now on. */
@@ -293,6 +298,7 @@ final class Story {
   }
 
   private void start(StartState state) {
+    startedMillis = now;
     node =
         new Consensus(
             state,
@@ -578,11 +584,12 @@ final class Story {
   }
 
   /**
-   * While the node has a silent key, it gets a roll with its challenge, and the beat names that, as
-   * an honest member's would. The roll's own heartbeat counts for nothing else.
+   * While the node has a silent key, it gets a roll with its challenge and the waiting values, and the beat names that, as an honest member's would. The roll's own heartbeat counts for nothing else.
    */
   Beat vouching(Beat plain) {
-    List<Challenge> values = List.of(node.freshness().challenge());
+    Stream<Challenge> waiting = Stream.concat(node.heldHeartbeats().stream(), node.heldCalls().stream()).map(Heartbeat::beat)
+        .filter(beat -> beat.standing() == Beat.Standing.SILENT).map(Beat::challenge);
+    List<Challenge> values = Stream.concat(Stream.of(node.freshness().challenge()), waiting).sorted().distinct().toList();
     Challenge fold = Challenge.fold(values);
     boolean isNeeded = !node.keyStates().stream().allMatch(KeyState::voting);
     for (long slot = plain.slot(); isNeeded && slot >= Math.max(0, plain.slot() - 2); slot--) {

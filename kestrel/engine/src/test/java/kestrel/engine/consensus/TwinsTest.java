@@ -234,8 +234,10 @@ class TwinsTest {
     Header out = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, others);
     Header back = story.block(out, out.slot() + 1, 0, story.set);
     long slot = story.slotWhere(0, 0, back.slot() + Story.LEASE_SLOTS + 1);
-    story.now = Story.PARAMS.slotStartMillis(slot - 1);
-    story.restart();
+    story.now = Story.PARAMS.slotStartMillis(slot) - Story.START_WAIT;
+    story.restartUnheard();
+    story.at(Story.PARAMS.slotStartMillis(slot - 1) + 3 * Story.T);
+    story.hearMembers();
     story.beat(1, 2, 3);
     if (hasTwin) {
       story.beat(0);
@@ -330,8 +332,9 @@ class TwinsTest {
     Story story = new Story(4, 0);
     story.changeSet(new ValidatorSet(story.set.members().subList(1, 4)));
     Header back = story.block(story.finalized(), story.finalized().slot() + 1, 0, story.set);
-    story.now = Story.PARAMS.slotStartMillis(back.slot() + 10);
+    story.now = Story.PARAMS.slotStartMillis(back.slot() + 10) - Story.START_WAIT;
     story.restart();
+    story.atSlot(back.slot() + 10);
     story.valid(back);
     story.sealed.clear();
     story.beats.clear();

@@ -61,6 +61,17 @@ class WordsTest {
     assertThat(nextWord()).containsExactly(true);
   }
 
+  /** Or a member that is down, and says nothing, would have the first turn of every slot. */
+  @Test
+  void orUntilNoBlockHasComeForTwoUnits() {
+    importSlowly(3, 1, 2);
+    assertThat(nextWord()).containsExactly(false);
+
+    story.at(story.now + 2 * Story.SLOT);
+
+    assertThat(nextWord()).containsExactly(true);
+  }
+
   @Test
   void butNotWhenBlocksAreAsHeavyForAllTheHonest() {
     importSlowly(4, 1);

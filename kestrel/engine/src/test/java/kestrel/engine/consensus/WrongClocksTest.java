@@ -119,6 +119,26 @@ class WrongClocksTest {
   }
 
   @Test
+  @KnownBug(value = "other-ways-to-sign-twice", failsWith = "seals of that slot")
+  void norOneThatItsClockGoesBackToOnceItHasResumed() {
+    Story story = new Story(4, 0);
+    long slot = story.slotWhere(0, 0, 0);
+    story.atSlot(slot);
+
+    story.rollLogsBack();
+    story.restartFromGenesis(null);
+    story.idle(2, 1, 2, 3);
+    story.at(story.now + Story.START_WAIT);
+    story.setWallClockAhead(Story.PARAMS.slotStartMillis(slot) - story.now);
+    story.at(story.now + Story.T);
+
+    assertThat(story.sealed)
+        .as("seals of that slot")
+        .filteredOn(own -> own.slot() == slot)
+        .hasSizeLessThan(2);
+  }
+
+  @Test
   @KnownBug(value = "future-chain-then-stall", failsWith = "seals in the stall")
   void aSideWithOverAThirdGoesOnSealingAChainOfTheFuture() {
     Story story = stalledInTheFuture();
