@@ -234,9 +234,8 @@ class TwinsTest {
     Header out = story.block(story.genesis, story.slotWhere(1, 0, 0), 0, others);
     Header back = story.block(out, out.slot() + 1, 0, story.set);
     long slot = story.slotWhere(0, 0, back.slot() + Story.LEASE_SLOTS + 1);
-    story.now = Story.PARAMS.slotStartMillis(slot) - Story.START_WAIT;
-    story.restartUnheard();
-    story.at(Story.PARAMS.slotStartMillis(slot - 1) + 3 * Story.T);
+    story.restartUnheard(); // Before slot 0, so that S5's wait is over, and it has yet to beat.
+    story.atSlot(slot - 1);
     story.hearMembers();
     story.beat(1, 2, 3);
     if (hasTwin) {
