@@ -7,6 +7,7 @@
 **Cause.** Each twin's heartbeats stopped at its sentry. Each took the silence for proof that it was alone.
 
 **Fix.** Every held heartbeat goes to every follower (N8), a twin's second one included. See [the rule](../../decisions/signing/heartbeats-take-every-path.md).
+And a key resumes only once it [has been heard](../../decisions/signing/being-heard.md) (S8), which also covers sentries that keep its heartbeats back.
 
 **Cost.** As there.
 

@@ -14,7 +14,8 @@
 | Twins seal in a stall for a set that has yet to take over | Closed. Such a key calls for its twin (S6.4) | `TwinsTest`, `CallGossipTest` |
 | A machine is restored with its mirror, and the chain has a seal that they lack | Closed. The key waits 20 slots (S4.1) | `GivingWayTest` |
 | One is restored within six slots of a seal by a fast clock, while the others finalize | Closed. A key that rejoins seals nothing in its first six slots (S4) | `GivingWayTest` |
-| The same in a stall, with no such seal on the chain | **Open** | `WrongClocksTest`, expected to fail |
+| The same in a stall, with no such seal on the chain | [Closed](../fixed/restored-machine-seals-again.md) by the wait that is weighed below (S5) | `WrongClocksTest` |
+| A restored machine's clock is set back, in a stall, to a slot within its lease that it had sealed. Or the chain is led | **Open.** Barring the slots before its start would silence a key for as long as its clock had been ahead | `WrongClocksTest`, expected to fail |
 
 The first attempt at the first way only waited for the quorum. The simulator broke it in 8 runs of 500: a key's own next heartbeat drops its twin's last, and it then sealed at once.
 
@@ -29,7 +30,7 @@ The cost is a heartbeat a slot on each link for each new key, in a stall, and ha
 **A restored machine** waits wherever that stops no chain: if the chain shows that its log is old, and if the others finalize without it. The first costs an ordinary restart nothing. The second leaves its slots to backups for six slots from its start, about half of which it spends catching up.
 A set made only of keys that have just started makes no block for that long. Neither rule holds in a pair, whose node knows only part of the log, and may be all that the pair has.
 
-**Why one is open.** Take a restart of all, and the key that seals the first block, in slot s. In another run that key had sealed s already, by a fast clock and unheard, and was then restored. It gets the same inputs in both, so it seals in both, unless s is six slots after its start.
+**Why a fast clock's way stayed open for long.** Take a restart of all, and the key that seals the first block, in slot s. In another run that key had sealed s already, by a fast clock and unheard, and was then restored. It gets the same inputs in both, so it seals in both, unless s is six slots after its start.
 So any cure stops the chain for six slots after every restart of all. Tried in Kestrel alone, that broke no promise in 150 simulated runs, but the short scenarios allow 8 slots and 5 s from a restart to finality, and starting a process takes most of the 5 s.
 What is left to try is to let no key seal so far ahead, which needs a closer confirmed clock (B1.3), and would still cost a slot. `auto_resume = false` closes it for those who prefer that.
 
