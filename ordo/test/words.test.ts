@@ -98,6 +98,19 @@ test("nor after three slow blocks among the last eight", async () => {
   assert.equal(said.join(""), "110000001");
 });
 
+test("but it is able again once no block has come for 2U", async () => {
+  const { saysAt, receive, tree } = start();
+  for (let slot = 1; slot <= 3; slot++) {
+    await saysAt(300 * slot + 10);
+    tree.add(receive(slot, 2), "valid");
+    await saysAt(300 * slot + 200);
+  }
+  assert.deepEqual(
+    [await saysAt(2970), await saysAt(3270)],
+    [["10 false", "11 false"], ["12 true"]],
+  );
+});
+
 /** Up to slot 8, each block takes so long. It then stands just before the words of slot 10 are due. */
 async function afterImportsOf(millis: (slot: number) => number) {
   const started = start();

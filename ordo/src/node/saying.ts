@@ -7,8 +7,8 @@ import type { TreeBlock } from "../core/consensus/tree-block.js";
 import type { Signer } from "../core/signing/signer.js";
 import type { Core } from "./core.js";
 
-/** It does not keep up while so many of the last blocks were slow. */
-const [SLOW_BLOCKS, LAST_BLOCKS] = [3, 8];
+/** It does not keep up while so many of the last blocks were slow, and the last is so recent. */
+const [SLOW_BLOCKS, LAST_BLOCKS, SLOW_UNITS] = [3, 8, 2];
 /** It is laden while so many of the last slots were heavy. One slot in so many is open to it even then. */
 const [HEAVY_SLOTS, LAST_SLOTS, OPEN_EVERY] = [6, 8, 4];
 
@@ -20,6 +20,7 @@ export class Saying {
   /** The others' blocks that have no verdict, and the timer when each became whole. */
   private readonly whole = new Map<Hash, { block: TreeBlock; atTimer: number }>();
   private readonly wereSlow: boolean[] = [];
+  private validAtTimer = 0;
   private readonly heavySlots = new Set<number>();
   private said: { signer: Signer; slot: number; givesWay: boolean }[] = [];
 
@@ -86,6 +87,7 @@ export class Saying {
       this.whole.delete(hash);
       if (block.status !== "valid") continue;
       if (clock.timer - atTimer > slots.millis / 8) this.noteHeavy(block.header.slot);
+      this.validAtTimer = clock.timer;
       this.wereSlow.push(this.isSlow(block, atTimer));
       if (this.wereSlow.length > LAST_BLOCKS) this.wereSlow.shift();
     }
@@ -101,8 +103,10 @@ export class Saying {
   }
 
   private get keepsUp(): boolean {
+    // Slow members that wait for one that is down would never make blocks that show them to be quick.
+    const isRecent = this.node.consensus.clock.unitsSince(this.validAtTimer) < SLOW_UNITS;
     return (
-      this.wereSlow.filter(Boolean).length < SLOW_BLOCKS &&
+      !(isRecent && this.wereSlow.filter(Boolean).length >= SLOW_BLOCKS) &&
       ![...this.whole.values()].some((it) => this.isSlow(it.block, it.atTimer) && it.block.isReady)
     );
   }
