@@ -21,7 +21,7 @@ We wanted the new rule to replace `heard`, and it cannot while some keys say not
 
 ## Why a lost word costs little
 
-[The roll](../../bugs/open/old-relays-pass-no-roll.md) halts a chain whose relays do not know it. Three things keep words from doing the like.
+[The roll](../../bugs/fixed/old-relays-pass-no-roll.md) halts a chain whose relays do not know it. Three things keep words from doing the like.
 
 - A node that holds no other node's word for a slot orders it as before. So behind an old relay nothing changes.
 - Words only ever open a window sooner. A block is never early that would not have been so without them.

@@ -135,6 +135,11 @@ final class Run {
   }
 
   void demandProgress() {
+    demandProgress(0);
+  }
+
+  /** @param waitMillis for which the spec lets no key seal */
+  void demandProgress(long waitMillis) {
     long healedMillis = world.agenda.now();
     Predicate<Header> isNew = madeFromNowOn();
     List<Machine> sound =
@@ -144,7 +149,7 @@ final class Run {
     submitTo(world.dice.oneOf(sound));
     List<Transaction> accepted = sound.stream().flatMap(each -> each.accepted.stream()).toList();
     Predicate<Machine> hasMovedOn = machine -> isNew.test(machine.chain.checkpoint().header());
-    long allowedMillis = world.slots(CLOCK_RECOVERY_SLOTS + changesPiledUp());
+    long allowedMillis = waitMillis + world.slots(CLOCK_RECOVERY_SLOTS + changesPiledUp());
     await("finality resumes", sound, hasMovedOn);
     recoveryMillis = world.agenda.now() - healedMillis;
     if (world.pairs == null

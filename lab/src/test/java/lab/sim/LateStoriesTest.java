@@ -96,7 +96,11 @@ class LateStoriesTest {
       world.machines.subList(2, 4).forEach(each -> requireNonNull(each.process).kill());
       world.machines.forEach(each -> each.wrongByMillis = 0);
       world.machines.forEach(world::start);
-      run.demandProgress();
+      // S5: no key seals for a lease and 2 s after its start, which is so much more than 2T.
+      long waitMillis = world.slots(6) + 2000;
+      int sealed = world.promises.sealed().size();
+      world.agenda.after(waitMillis - 1, () -> Promises.require(world.promises.sealed().size() == sealed, "no key seals in its wait", "all", "one did"));
+      run.demandProgress(waitMillis - 2 * world.params.gossipMillis());
     }
 
     private static void strikeAsAKeyResumes(World world) {
