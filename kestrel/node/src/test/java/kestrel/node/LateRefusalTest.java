@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import kestrel.crypto.Hex;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Scribe;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.ChainParams.Timings;
 import kestrel.protocol.block.Transaction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +55,23 @@ class LateRefusalTest {
       assertThat(full.rpc().errorOf("author_submitExtrinsic", Hex.encode(Scribe.REFUSED.encode())))
           .isEqualTo(4005);
       assertThat(full.rpc().send("chain_getBlockHash", 22).has("error")).isEqualTo(lacksBlocks);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "null-for-final-block", failsWith = "a final block's hash")
+  void aNodeThatHasJustBeenCutOffDoesNotDenyAFinalBlock(@TempDir Path folder) throws IOException {
+    try (TestNetwork network = new TestNetwork(folder, 1)) {
+      TestNode validator = network.start(0);
+      TestNode full = network.start();
+      network.runUntil(() -> full.durable().number() >= 2);
+      full.wires().pull();
+      long number = full.durable().number() + 2;
+      network.runUntil(() -> validator.durable().number() >= number);
+
+      var answer = full.rpc().send("chain_getBlockHash", number);
+
+      assertThat(answer.path("result").isNull()).as("null for a final block's hash").isFalse();
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import kestrel.accepted.SavedTransaction;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.host.ProgramCache;
 import kestrel.files.MemoryDisk;
 import kestrel.node.loop.NodeThread;
@@ -99,6 +100,28 @@ class LostDiskNonceTest {
     assertThat(nextNonce()).isEqualTo(3);
     accept(3);
     assertThat(node.rpc().call(NEXT_NONCE, Hex.encode(SENDER)).asLong()).isEqualTo(5);
+  }
+
+  @Test
+  @KnownBug(value = "lost-machine-gives-out-nonce", failsWith = "the next nonce")
+  void soItDoesWhenThatPeerIsOutOfTheNewMachinesReach() {
+    accept(1);
+    keeper.wires().cut();
+    loseMachine(node);
+    assertThat(nextNonce()).as("the next nonce").isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(value = "wiped-soon-after-its-keeper", failsWith = "the next nonce")
+  void aPaymentOutlivesTheDisksOfItsNodeAndOfOneOther() {
+    accept(1);
+    for (TestNode each : List.of(keeper, node)) {
+      each.kill();
+      each.loseData();
+    }
+    restart(keeper);
+    restart(node);
+    assertThat(nextNonce()).as("the next nonce").isEqualTo(2);
   }
 
   @Test

@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import kestrel.crypto.Hex;
+import kestrel.crypto.KnownBug;
 import kestrel.execution.Scribe;
+import kestrel.files.MemoryDisk;
 import kestrel.node.loop.NodeThread;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -87,6 +89,23 @@ class TwoCopiesTest {
     full.kill();
     network.settle();
     assertThat(validator.rpc().call(SUBMIT, HEX).asString()).isEqualTo(PAYMENT.hash().toString());
+  }
+
+  @Test
+  @KnownBug(value = "sufficient-node-one-copy", failsWith = "accepted and lost")
+  void whatSuchANodeAcceptsWhileItIsCutOffOutlivesItsDisk() {
+    validator.wires().cut();
+    network.settle();
+    boolean isAccepted = validator.rpc().send(SUBMIT, HEX).has("result");
+
+    validator.kill();
+    validator.transactions = new MemoryDisk();
+    validator.start();
+    validator.wires().heal();
+    network.runUntil(() -> full.durable().number() >= 8);
+
+    boolean hasRun = !full.rpc().call("state_getStorage", Hex.encode(Scribe.COPY)).isNull();
+    assertThat(isAccepted && !hasRun).as("accepted and lost").isFalse();
   }
 
   @Test

@@ -163,6 +163,16 @@ class TakeoverTest {
   }
 
   @Test
+  @KnownBug(value = "standby-lost-after-claim", failsWith = "votes again")
+  void theOldProcessGetsTheKeyBackIfTheStandbyIsLostInSuchAStall() {
+    stallBeforeAdmitting(original.startAnother(Disk.EMPTY));
+
+    old.idle(100, 1, 2);
+
+    assertThat(old.isVoting()).as("votes again").isTrue();
+  }
+
+  @Test
   void aStandbyGivesTheKeyBackIfFinalityStopsBetweenTheTwo() {
     Story standby = original.startAnother(Disk.EMPTY);
     Header claiming = stallBeforeAdmitting(standby);

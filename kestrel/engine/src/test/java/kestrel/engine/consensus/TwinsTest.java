@@ -3,6 +3,7 @@ package kestrel.engine.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.engine.api.EngineLimits;
 import kestrel.protocol.block.ChainParams;
@@ -92,6 +93,22 @@ class TwinsTest {
     Story.beside(original.story, copy, 14, 1, 2);
 
     assertJustOneSigns(original.story, copy);
+  }
+
+  @Test
+  @KnownBug(value = "twin-heard-too-late", failsWith = "both have voted")
+  void norDoBothGoOnIfEachHearsTheOthersButNotItsTwin() {
+    Original original = new Original();
+    Story copy = original.startAnother(Original.Disk.COPY);
+    original.restart();
+    original.story.cast.clear();
+
+    original.story.idle(14, 1, 2);
+    copy.idle(14, 1, 2);
+
+    assertThat(!original.story.cast.isEmpty() && !copy.cast.isEmpty())
+        .as("both have voted")
+        .isFalse();
   }
 
   @Test
