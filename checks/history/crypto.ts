@@ -20,11 +20,16 @@ export function blake256Bytes(bytes: Buffer): Uint8Array {
 
 /** Spec E7. OpenSSL accepts less than ZIP-215 does, so only its yes is final. */
 export function isSigned(key: Hex, message: Buffer, signature: Buffer): boolean {
-  const jwk = { kty: "OKP", crv: "Ed25519", x: unhex(key).toString("base64url") };
   return (
-    verify(null, message, createPublicKey({ key: jwk, format: "jwk" }), signature) ||
+    isPlainlySigned(key, message, signature) ||
     ed25519.verify(signature, message, unhex(key), { zip215: true })
   );
+}
+
+/** As any honest signer signs. Its no is far quicker. */
+export function isPlainlySigned(key: Hex, message: Buffer, signature: Buffer): boolean {
+  const jwk = { kty: "OKP", crv: "Ed25519", x: unhex(key).toString("base64url") };
+  return verify(null, message, createPublicKey({ key: jwk, format: "jwk" }), signature);
 }
 
 /** Spec H6. The library throws at what does not decode. */

@@ -819,6 +819,7 @@ const LIES: Record<string, Record<string, Doctor>> = {
       const end = { node: "kestrel-0", sent: time(2), t: time(2, 1), hash, outcome: "refused" };
       story.lines.transaction = [...story.lines.transaction.filter((l) => l.hash !== hash), end];
     },
+    "it refuses what it has finalized": (story) => refuse(story, 1, time(LAST, 800)),
     "it refuses what it has accepted": (story) => {
       accept(story, { transaction: main[LAST].transactions[0] });
       refuse(story, 1, time(2, 20));

@@ -35,7 +35,7 @@ class Story {
     const setup = {
       options: { slot: SLOT_MILLIS },
       genesisAt: 0,
-      nodes: [{ name: NODE.node }, { name: "o0" }],
+      nodes: [NODE.node, "o0"].map((name) => ({ name, keys: [] })),
     };
     this.add("setup", -2, { ...setup, header: this.chain[0].encoded, values: [] });
     this.add("start", -1, { lost: [] });

@@ -42,6 +42,9 @@ export const busyRefusals: Check = {
 
       const block = history.finalIn.get(hash);
       if (!block) continue;
+      if (block.number <= history.finalizedBefore(node, sent).highest) {
+        findings.violation(`${claim}, though it had finalized it`);
+      }
       const ends = endsOf.get(hash) ?? [];
       if (ends.length > 0 && ends.every(({ outcome }) => outcome === "refused")) {
         findings.violation(

@@ -50,8 +50,9 @@ export function checkHalts(evidence: Evidence, signatures: Signatures): void {
     }
 
     const last = runs.lines.findLast((line) => line.node === run.node && line.run === run.run)!;
-    const late = signatures
-      .heardFrom(runs.node(run.node)!.key!)
+    const late = runs
+      .node(run.node)!
+      .keys.flatMap((key) => signatures.heardFrom(key))
       .filter(({ time }) => time < last.time)
       .find(({ target }) => (blocks.get(target)?.seen ?? 0) > haltedAt + IN_FLIGHT_MILLIS);
     verdicts.hold(41, !late, "signed-after-diverging", run, () => JSON.stringify(late));

@@ -24,7 +24,7 @@ function checkMove({ runs, statuses, verdicts }: Evidence, signatures: Signature
     (it) => [from, to].includes(it.node) && it.sent > since && it.time < time,
   );
   for (const status of during) {
-    const own = runs.node(status.node)!.key!;
+    const [own] = runs.node(status.node)!.keys;
     if (own !== key && !victim) {
       verdicts.hold(440, votes(status, own), "another-key-stopped-voting", status);
     }

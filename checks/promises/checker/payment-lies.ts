@@ -45,6 +45,14 @@ export function paymentLies(runs: Runs): Lie[] {
       },
     },
     {
+      promise: 321,
+      name: "busy, for a payment that it has accepted",
+      fits: ({ type, hash }) =>
+        type === "resend" &&
+        runs.linesOf("submit").some((it) => it.hash === hash && isAccepted(it)),
+      tell: failingWith(busy(1)),
+    },
+    {
       promise: 391,
       name: "invalid, for a payment that is final",
       fits: answerTo("tessera_submitAndWait"),

@@ -4,7 +4,7 @@ import { Code } from "../common/answers.js";
 import type { Line } from "../common/record.js";
 import type { Evidence } from "./evidence.js";
 
-const RECOVERY_MILLIS = 90_000;
+export const RECOVERY_MILLIS = 90_000;
 const PAUSE_MILLIS = 30_000;
 const SILENCE_MILLIS = 30_000;
 const WAITING_METHODS = [

@@ -17,7 +17,7 @@ export interface Run extends Line {
 export interface NodeInfo {
   name: string;
   client: string;
-  key?: Hex;
+  keys: Hex[];
   isPaired: boolean;
 }
 
@@ -28,11 +28,15 @@ export class Runs {
   readonly all: Run[];
   private readonly byType = new Map<LineType, Line[]>();
   private readonly byName = new Map<string, Run>();
+  private readonly holders: Map<Hex, NodeInfo>;
 
   constructor(readonly lines: Line[]) {
     for (const line of lines) append(this.byType, line.type, line);
     [this.setup] = this.linesOf("setup");
     this.nodes = this.setup.nodes;
+    this.holders = new Map(
+      this.nodes.toReversed().flatMap((node) => node.keys.map((key) => [key, node])),
+    );
     this.all = this.linesOf("start").map((line) => ({ ...line, lostNow: line.lost }) as Run);
     for (const run of this.all) this.byName.set(`${run.node}/${run.run}`, run);
   }
@@ -55,6 +59,11 @@ export class Runs {
 
   node(name: string): NodeInfo | undefined {
     return this.nodes.find((node) => node.name === name);
+  }
+
+  /** Where a key began. For a pair's, its first node. */
+  holderOf(key: Hex): NodeInfo | undefined {
+    return this.holders.get(key);
   }
 
   /** A node may change its client between runs. */

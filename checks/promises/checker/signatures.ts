@@ -1,8 +1,8 @@
-import { isSigned } from "../../history/crypto.js";
-import { Cursor, type Hex, unhex } from "../../history/scale.js";
+import { blake256, isPlainlySigned, isSigned } from "../../history/crypto.js";
+import { concat, Cursor, type Hex, unhex } from "../../history/scale.js";
 import { isBarredByLog, isInLog, progressOf } from "../common/answers.js";
 import { choiceOf, isPass, placeOf, PRECOMMIT, readHeader } from "../common/headers.js";
-import { type Signed, voteMessage } from "../common/headers.js";
+import { type Signed, type Vote, voteMessage } from "../common/headers.js";
 import { append, getOrAdd } from "../common/maps.js";
 import type { Line } from "../common/record.js";
 import type { Block } from "./blocks.js";
@@ -21,6 +21,7 @@ type Heard = Signed & { time: number };
 export class Signatures {
   private readonly inPlace = new Map<string, Heard[]>();
   private readonly heard = new Map<Hex, Heard[]>();
+  private readonly verified = new Map<string, boolean>();
 
   constructor(private readonly evidence: Evidence) {}
 
@@ -47,7 +48,7 @@ export class Signatures {
     const { runs, verdicts } = this.evidence;
     const earlier = getOrAdd(this.inPlace, `${key} ${placeOf(signed)}`, () => []);
     if (earlier.some((it) => choiceOf(it) === choiceOf(signed))) return false;
-    const node = runs.nodes.find((it) => it.key === key);
+    const node = runs.holderOf(key);
     const hasLost = (part: RegExp, since?: Heard) =>
       runs.hasLost(node?.name, part, since?.time ?? 0, signed.time);
     // A key that was restored with its mirror passes where it may have forgotten a vote (spec S8.1).
@@ -72,31 +73,43 @@ export class Signatures {
 
   /**
    * Whether it was signed after a backup to which the node's log and mirror were then both put back.
-   * Once the key is admitted again, its floors are above all of that.
+   * Once the key is admitted again its floor is above all such votes, but nothing raises that of its slots.
    */
-  private wasRolledBack(node: string | undefined, { time }: Heard, now: number): boolean {
+  private wasRolledBack(node: string | undefined, { time, slot }: Heard, now: number): boolean {
     const { runs, finality } = this.evidence;
-    const restore = runs.all.findLast(
-      (run) => run.node === node && run.time < now && run.lostNow.includes("old-mirror"),
-    );
-    if (!restore || time > restore.time + IN_FLIGHT_MILLIS) return false;
-    const backup = runs
-      .linesOf("backup")
-      .findLast((it) => it.node === node && it.time < restore.time);
-    const later = runs.all.filter((run) => run.node === node && run.time >= restore.time);
-    const caughtUpAt = Math.min(...later.map((run) => finality.caughtUpAt(run)));
-    return time > (backup?.time ?? Infinity) && now < caughtUpAt + ADMITTED_MILLIS;
+    const own = runs.all.filter((run) => run.node === node && run.time < now);
+    return own.some((restore, at) => {
+      if (!restore.lostNow.includes("old-mirror") || time > restore.time + IN_FLIGHT_MILLIS)
+        return false;
+      const backup = runs
+        .linesOf("backup")
+        .findLast((it) => it.node === node && it.time < restore.time);
+      const caughtUpAt = Math.min(...own.slice(at).map((run) => finality.caughtUpAt(run)));
+      return time > (backup?.time ?? Infinity) && (!!slot || now < caughtUpAt + ADMITTED_MILLIS);
+    });
   }
 
   private hear(key: Hex, signed: Heard): void {
     if (this.enter(key, signed)) append(this.heard, key, signed);
   }
 
+  /** Each precommit comes again in many justifications. */
+  private isGenuine(key: Hex, vote: Vote, signature: Buffer): boolean {
+    const message = voteMessage(vote);
+    const verify = () => isSigned(key, message, signature);
+    if (vote.kind !== PRECOMMIT) return verify();
+    return getOrAdd(
+      this.verified,
+      blake256(concat(key, message, signature)).toString("latin1"),
+      verify,
+    );
+  }
+
   private checkSeal(block: Block): void {
     const { runs, blocks, finality, verdicts } = this.evidence;
     const { seal, sealed, slot, hash, seen, members, body } = block;
     if (!seal) return;
-    const author = runs.setup.keys.find((key: Hex) => isSigned(key, sealed, seal));
+    const author = runs.setup.keys.find((key: Hex) => isPlainlySigned(key, sealed, seal));
     if (author) this.hear(author, { slot, target: hash, time: seen });
     if (!finality.isFinal(block)) return;
     const isWellFormed =
@@ -116,7 +129,7 @@ export class Signatures {
       const vote = { set, round, kind, target, number };
       const key = sets.get(set)?.[member];
       if (!key) continue;
-      const isGenuine = isSigned(key, voteMessage(vote), unhex(signature));
+      const isGenuine = this.isGenuine(key, vote, unhex(signature));
       verdicts.hold(10, isGenuine, "relayed-a-forged-vote", line);
       if (isGenuine) this.hear(key, { ...vote, time: line.time });
     }
@@ -154,7 +167,7 @@ export class Signatures {
       const counts =
         target.members.includes(key) &&
         blocks.ancestor(blocks.get(vote.target), target.number) === target &&
-        isSigned(key, voteMessage(vote), signature);
+        this.isGenuine(key, vote, signature);
       if (!counts) continue;
       voters.add(key);
       this.hear(key, { ...vote, time });
@@ -191,14 +204,14 @@ export class Signatures {
   private checkReturn(run: Run): void {
     const { runs, blocks, finality, verdicts } = this.evidence;
     const node = runs.node(run.node);
-    if (!node?.key || node.isPaired) return;
+    if (!node?.keys[0] || node.isPaired) return;
     const least = finality.heightOf(run.node, run.time);
     const statuses = this.evidence.statusesOf(run);
     const behind = statuses.findLast(({ result }) => progressOf(result).head.number < least);
     const end = runs.after(run)?.time ?? Infinity;
-    const signatures = this.heardFrom(node.key).filter(
-      ({ time }) => time > run.time + IN_FLIGHT_MILLIS && time <= end,
-    );
+    const signatures = node.keys
+      .flatMap((key) => this.heardFrom(key))
+      .filter(({ time }) => time > run.time + IN_FLIGHT_MILLIS && time <= end);
     const where = (signed?: Heard) => signed && { node: run.node, time: signed.time };
 
     const wasMadeWhileBehind = ({ time, target }: Heard) =>

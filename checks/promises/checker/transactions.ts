@@ -297,13 +297,10 @@ export class Transactions {
     const { runs, blocks } = this.evidence;
     const code = line.error?.code;
     const submission = this.submissions.get(line.hash)!;
-    if (isBusy(line))
-      this.hold(
-        321,
-        !!submission.lastBlock || this.wasRun(submission, line),
-        "busy-for-what-it-keeps",
-        line,
-      );
+    if (isBusy(line)) {
+      const mayHaveExpired = this.mayBeOutOfEra({ ...submission, time: line.time });
+      this.hold(321, mayHaveExpired, "busy-for-what-it-keeps-or-has-run", line);
+    }
     if (line.isRepeat) this.hold(62, !!line.error, "told-twice-that-it-is-accepted", line);
     if (isUndecided(line.error) || submission.lastBlock || runs.of(line).plant) return;
     const usesItsNonce = ({ seen, body }: Block) =>

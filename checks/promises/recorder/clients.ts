@@ -13,16 +13,17 @@ import type { Machine } from "./machine.js";
 import { connected, nodes, SUBNET } from "./network.js";
 import { askAsLibrary, askAsShop, askEverything, askSomething } from "./questions.js";
 import { ask, askHistory, subscribe } from "./requests.js";
-import { luck, notStaged, record, stage } from "./run.js";
+import { luck, notStaged, options, record, stage } from "./run.js";
 import { busyUser, payment, submit } from "./traffic.js";
 
 const FIRST_METHODS = ["chain_getFinalizedHead", "tessera_status", "system_health", "rpc_methods"];
 const FEEDS = [
   "chain_subscribeFinalizedHeads",
   "chain_subscribeNewHeads",
-  "grandpa_subscribeJustifications",
   "state_subscribeRuntimeVersion",
 ];
+/** With more keys than this, justifications would be most of a record, so only some connections follow them. */
+const JUSTIFIED_KEYS = 150;
 const MAX_TRIES_FOR_A_BODY = 60;
 
 export async function attend(node: Machine): Promise<void> {
@@ -56,6 +57,8 @@ function askAllAtOnce(node: Machine): void {
   askHistory(node);
   askEverything(node);
   for (const method of FEEDS) subscribe(node, method);
+  if (luck.chance(JUSTIFIED_KEYS / Number(options.keys)))
+    subscribe(node, "grandpa_subscribeJustifications");
   const keys = [accountKey(users[0].id), accountKey(users[9].id), itemKey(users[0].id, uint(1, 0))];
   subscribe(node, "state_subscribeStorage", keys);
 }

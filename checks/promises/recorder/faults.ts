@@ -7,24 +7,27 @@ import { now, until } from "../common/time.js";
 import { view } from "./chain-view.js";
 import type { Machine, Part } from "./machine.js";
 import { hosts, nodes, others, singles } from "./network.js";
-import { plan, record, slots } from "./run.js";
+import { options, plan, record, slots } from "./run.js";
 
 const EVENT_MILLIS = 20_000;
 export const START_MILLIS = 60_000;
 
 const wires = new Worker(new URL("wires.js", import.meta.url), { workerData: hosts });
 
+/** Those that hold about a seventh of the seats. */
 export function seated(client?: Client): Machine[] {
-  return singles.filter((node) => view.isSeated(node.key) && (!client || node.client === client));
+  const hasShare = ({ keys }: Machine) =>
+    8 * keys.filter((key) => view.isSeated(key)).length >= Number(options.keys);
+  return singles.filter((node) => hasShare(node) && (!client || node.client === client));
 }
 
 export function oneOfEach(): Machine[] {
   return [plan.pick(seated("kestrel")), plan.pick(seated("ordo"))];
 }
 
-/** A validator of each client, and a node that does not vote. */
+/** A validator of each client, and a node with few votes or none. */
 export function victims(): Machine[] {
-  return [...oneOfEach(), plan.pick(singles.filter(({ key }) => !view.isSeated(key)))];
+  return [...oneOfEach(), plan.pick(singles.filter((node) => !seated().includes(node)))];
 }
 
 export function overAThird(...spared: Machine[]): Machine[] {

@@ -14,6 +14,7 @@ import { folder, options } from "./run.js";
 export const EPOCH_BLOCKS = 24;
 const LEAD_MILLIS = 35_000;
 const NODES = 11;
+const VALIDATORS = 7;
 const NEWCOMERS = 300;
 
 export interface Attempt {
@@ -42,8 +43,8 @@ await command(
   `--seed=${options.seed}`,
   // Its upgrades then change the fees.
   `--program=${ROOT}runtime/build/tessera-v1.wasm`,
-  "--validators=7",
-  "--seats=8",
+  `--validators=${options.keys}`,
+  `--seats=${Number(options.keys) + 1}`,
   `--epoch-blocks=${EPOCH_BLOCKS}`,
   `--lock-slots=${LOCK_SLOTS}`,
   "--accounts=48",
@@ -62,10 +63,17 @@ function usersOf(list: { seed: Hex }[]): User[] {
   return list.map(({ seed }) => new User(seed));
 }
 
-/** Takes the seat of the validator that `leaver` owns. */
+/** Takes the seat of the key that `leaver` owns. */
 export const candidate = new Signer(madeUp("candidate"));
 export const leaver = new User(genesis.validators[5].account_seed);
-export const validatorKeys: Signer[] = [...usersOf(genesis.validators), candidate];
+const founders = usersOf(genesis.validators);
+/** For each validator, and then the candidate. The first set is dealt evenly. */
+export const validatorKeys: Signer[][] = [
+  ...Array.from({ length: VALIDATORS }, (_, at) =>
+    founders.filter((_, index) => index % VALIDATORS === at),
+  ),
+  [candidate],
+];
 export const council = usersOf(genesis.council);
 
 /** These send through any node. */
@@ -99,7 +107,7 @@ export function describeGenesis() {
     modelled,
     values: pairs.filter(([key]) => key === Key.Pace || modelled.includes(key)),
     unknown: unknownBlocks,
-    keys: validatorKeys.map(({ id }) => id),
+    keys: validatorKeys.flat().map(({ id }) => id),
     programs: Object.fromEntries(VERSIONS.map((version) => [hashOf(program(version)), version])),
   };
 }

@@ -31,6 +31,8 @@ export interface Connection {
 
 /** A node or a signer, with a folder and an address of its own, and what clients know of it. */
 export class Machine {
+  /** The first of its keys, which stands for it where an act needs one. */
+  readonly key?: Signer;
   home: string;
   process?: ChildProcess;
   run = 0;
@@ -63,10 +65,11 @@ export class Machine {
     public client: Client,
     readonly role: Role,
     readonly host: string,
-    readonly key?: Signer,
+    readonly keys: Signer[],
   ) {
+    this.key = keys[0];
     this.home = `${folder}/${name}`;
-    const signs = key && role !== "paired";
+    const signs = this.key && role !== "paired";
     this.settings = {
       genesis: "../genesis.bin",
       data: "data",
@@ -111,13 +114,14 @@ export class Machine {
     return command(launcher(this.client), "identity", "--config", this.config);
   }
 
-  /** The first series of that name. It is NaN if there is none, or no answer. */
+  /** The sum of the series of that name. It is NaN if there is none, or no answer. */
   async metric(name: string): Promise<number> {
     const page = await fetch(`http://${this.host}:${Port.Status}/metrics`).then(
       (response) => response.text(),
       () => "",
     );
-    return Number(new RegExp(`^${name}(?:{.*})? (.*)`, "m").exec(page)?.[1]);
+    const values = [...page.matchAll(new RegExp(`^${name}(?:{.*})? (.*)`, "gm"))];
+    return values.length > 0 ? values.reduce((sum, [, value]) => sum + Number(value), 0) : NaN;
   }
 
   start(): void {

@@ -95,8 +95,8 @@ process.on("exit", () => machines.forEach((machine) => machine.process?.kill("SI
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(COULD_NOT_RUN));
 
 await furnishNetwork();
-const described = nodes.map(({ name, client, key, role }) => {
-  return { name, client, key: key?.id, isPaired: role === "paired" };
+const described = nodes.map(({ name, client, keys, role }) => {
+  return { name, client, keys: keys.map(({ id }) => id), isPaired: role === "paired" };
 });
 const genesisAt = now() + genesisMillis - Date.now();
 record("setup", { options, genesisAt, ...describeGenesis(), nodes: described });

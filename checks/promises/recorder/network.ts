@@ -1,9 +1,9 @@
-// Seven validators, of which one is a pair; a candidate; and two full nodes. A name's first letter
+// Seven validators that share the keys, of which one is a pair; a candidate; and two full nodes. A name's first letter
 // gives the client, except in the pair.
 
 import type { Client } from "../../clients/repository.js";
 import { Port, relayedNode } from "../common/layout.js";
-import { candidate, validatorKeys } from "./genesis.js";
+import { validatorKeys } from "./genesis.js";
 import { Machine, type Role } from "./machine.js";
 import { options } from "./run.js";
 
@@ -14,8 +14,8 @@ export const machines: Machine[] = [];
 
 function add(name: string, client: Client, role: Role, keyIndex?: number): Machine {
   const host = `${SUBNET}.${machines.length + 1}.${1 + (Number(options.seed) % 250)}`;
-  const key = keyIndex === undefined ? undefined : validatorKeys[keyIndex];
-  machines.push(new Machine(name, client, role, host, key));
+  const keys = keyIndex === undefined ? [] : validatorKeys[keyIndex];
+  machines.push(new Machine(name, client, role, host, keys));
   return machines.at(-1)!;
 }
 
@@ -25,7 +25,7 @@ export const k2 = add("k2", "kestrel", "single", 2);
 export const o0 = add("o0", "ordo", "single", 3);
 export const o1 = add("o1", "ordo", "single", 4);
 export const o2 = add("o2", "ordo", "single", 5);
-export const kCandidate = add("kc", "kestrel", "single", validatorKeys.indexOf(candidate));
+export const kCandidate = add("kc", "kestrel", "single", 7);
 export const kFull = add("kf", "kestrel", "single");
 export const oFull = add("of", "ordo", "single");
 export const pair = [add("pk", "kestrel", "paired", 6), add("po", "ordo", "paired", 6)];
@@ -46,7 +46,8 @@ export function others(list: Machine[]): Machine[] {
 export async function furnishNetwork(): Promise<void> {
   // These two run exactly as they are shipped.
   k0.hasClock = signer.hasClock = false;
-  for (const machine of machines) machine.furnish(machine.key ? `${machine.key.seed}\n` : "");
+  for (const machine of machines)
+    machine.furnish(machine.keys.map(({ seed }) => `${seed}\n`).join(""));
   for (const node of nodes) node.configure(relayedNode(node.host, hosts));
   const address = `${signer.host}:${Port.Peers}`;
   signer.configure({

@@ -5,6 +5,7 @@ import { transactionsOf } from "../common/headers.js";
 import { Link, type Reply } from "../common/link.js";
 import { now } from "../common/time.js";
 import { view } from "./chain-view.js";
+import { validatorKeys } from "./genesis.js";
 import type { Connection, Machine } from "./machine.js";
 import { luck, record } from "./run.js";
 
@@ -66,7 +67,13 @@ export async function askHistory(node: Machine): Promise<void> {
 function shortened(method: string, params: unknown[], result: any): unknown {
   if (!result) return result;
   if (method === "rpc_methods") return true;
+  if (method === "tessera_status") return { ...result, keys: result.keys.filter(isNotable) };
   return method === "state_getMetadata" || params[0] === EVENTS_KEY ? hashOf(result) : result;
+}
+
+/** A status is recorded without those of its many keys that simply vote. */
+function isNotable({ key, voting }: any): boolean {
+  return !voting || validatorKeys.some(([first]) => first.id === key);
 }
 
 export function subscribe(node: Machine, method: string, ...params: unknown[]): void {

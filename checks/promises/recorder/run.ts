@@ -15,6 +15,7 @@ export const options = parseArgs({
     acts: { type: "string", default: "" },
     preset: { type: "string", default: "full" },
     slot: { type: "string", default: "1000" },
+    keys: { type: "string", default: "600" },
     rate: { type: "string", default: "25" },
     keep: { type: "boolean", default: false },
   },

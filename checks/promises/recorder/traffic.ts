@@ -1,5 +1,5 @@
 // The users' transactions. None is ever sent to a second node, or to a second run of a node. Where
-// one was refused, not confirmed or not answered, its sender signs a different one with that nonce.
+// one was refused, not confirmed or not answered, or has expired, its sender signs a different one with that nonce.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { post, rpcRequest } from "../../attacks/harness/rpc.js";
@@ -22,6 +22,8 @@ export const TOO_MUCH = 10n ** 30n;
 const LEAST_PAYMENT = 10n ** 9n;
 const ITEMS_PER_USER = 6;
 const HASTY_PERIOD = 8;
+/** The era of the stock libraries. */
+const STOCK_PERIOD = 64;
 const GIVE_UP_MILLIS = 30_000;
 const RETRY_MILLIS = 300;
 
@@ -130,16 +132,15 @@ export async function keepSending(): Promise<void> {
     if (!node) continue;
     const user = busyUser();
     if (luck.chance(0.01)) submit(node, user, user.nonce, payment(), { isForged: true });
-    else submit(node, user, user.nonce++, anyCall());
+    else
+      submit(node, user, user.nonce++, anyCall(), luck.chance(0.5) ? { period: STOCK_PERIOD } : {});
     sendHastily(node);
     if (other) sendRivals(node, other);
   }
 }
 
 function sendHastily(node: Machine): void {
-  const isAlive = ({ state, lastBlock }: Attempt) =>
-    state !== "refused" && lastBlock! > view.height;
-  if (view.height === 0 || hasty.attempts.get(hasty.finalNonce)?.some(isAlive)) return;
+  if (view.height === 0 || hasty.attempts.get(hasty.finalNonce)?.some((it) => !isOver(it))) return;
   if (luck.chance(0.1)) submit(node, hasty, hasty.finalNonce, payment(), { period: HASTY_PERIOD });
 }
 
@@ -155,7 +156,7 @@ function sendRivals(node: Machine, other: Machine): void {
 /** Those who go on until each nonce that they have signed with is final. */
 export const patientUsers = people.everyone.filter((user) => user !== hasty);
 
-/** Fills each nonce that no node has accepted. */
+/** Fills each nonce for which no node keeps anything that can run. */
 export function fillGaps(): void {
   const ready = connected().filter(({ status, isAway }) => status?.caughtUp && !isAway);
   if (ready.length === 0) return;
@@ -163,11 +164,15 @@ export function fillGaps(): void {
     for (const [nonce, attempts] of user.attempts) {
       if (nonce === user.finalNonce) giveUpAfterLongCalm(user, attempts);
       const last = attempts.at(-1)!;
-      const isOpen = attempts.every(({ state }) => state === "refused" || state === "lost");
+      const isOpen = attempts.every(isOver);
       if (!isOpen || now() - last.sentAt <= RETRY_MILLIS * attempts.length) continue;
       submit(luck.pick(ready), user, nonce, people.senders.includes(user) ? payment() : last.call);
     }
   }
+}
+
+function isOver({ state, lastBlock = Infinity }: Attempt): boolean {
+  return state === "refused" || state === "lost" || lastBlock <= view.height;
 }
 
 function giveUpAfterLongCalm(user: User, attempts: Attempt[]): void {

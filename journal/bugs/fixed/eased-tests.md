@@ -6,7 +6,7 @@
 |---|---|---|
 | `90b291b9c` | `bad-roots` no longer demanded that the target stop relying on a silent root | **Undone.** It then failed for Kestrel: [`silent-root-stays-trusted`](silent-root-stays-trusted.md), which is mended |
 | `5d5e13087` | `empty-word` allowed a whole slot | **Undone.** The backup's block must come before a second width has passed. Its short form now has slots of 3 s, since a width of 167 ms was within a busy machine's delays. With widths of 500 ms, the blocks came at 520 and 535 |
-| `f81e6d487` | `large-upgrade.toml` had slower slots, half the nodes and less load | **Undone.** It needs about eight free cores. The one run since was starved of CPU before its upgrade, and is no verdict |
+| `f81e6d487` | `large-upgrade.toml` had slower slots, half the nodes and less load | **Undone.** It passed on 16 shared cores, with nothing lost. An earlier run, at the lowest priority on a full machine, was starved and stopped |
 | `dad3750e0` | P11 judged a retired log only until its key's removal. The act `trees` waited 180 s for 90 | **Sound.** A key signs elsewhere after that, and its new log is judged. The wait is for a tree to form, and a run in which none does is void |
 | `800bba67d` | A pair's stall was judged by the blocks made after the bug struck | **The old check was wrong:** both nodes had accepted the earlier blocks. The new one forbids every later block, where the old let any pass for two slots |
 | `841b8698c` | A planted wrong balance was moved out of the record's last 10 s | **Undone.** The recorder now goes on fetching bodies until its last reads can be judged |

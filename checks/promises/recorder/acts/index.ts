@@ -27,6 +27,7 @@ const SHORT = [
   "empty-chain",
   "old-data",
   "kill-all",
+  "hidden-restarts",
   "crowd-in-a-stall",
   "upgrade",
 ];

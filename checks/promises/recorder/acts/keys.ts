@@ -1,8 +1,9 @@
 // A key that moves between two running Kestrels, and what its blocks pay (spec S11.1; docs/keys.md).
 
 import { existsSync, readFileSync, statSync } from "node:fs";
-import { accountKey, readAccount, Signer } from "../../../attacks/protocol/transactions.js";
+import { accountKey, readAccount, type Signer } from "../../../attacks/protocol/transactions.js";
 import { launcher } from "../../../clients/repository.js";
+import type { Hex } from "../../../history/scale.js";
 import { command } from "../../common/layout.js";
 import { now, until } from "../../common/time.js";
 import { type Act, answering, seated, start, START_MILLIS, stop, withQuorum } from "../faults.js";
@@ -54,13 +55,15 @@ async function move(key: Signer, from: Machine, to: Machine, victim?: Machine): 
   });
 }
 
-/** The metric is read between two finalized balances of the key's account. */
+/** The metric is read between two finalized balances of its keys' accounts. */
 async function scrapeRewards(node: Machine): Promise<void> {
-  const { account_seed } = genesis.validators.find(({ seed }: any) => seed === node.key!.seed);
+  const owners = genesis.validators
+    .filter(({ key }: any) => node.keys.some(({ id }) => id === key))
+    .map(({ account }: any) => accountKey(account));
   const balance = async () => {
     const block = await ask(node, "chain_getFinalizedHead");
-    const owner = accountKey(new Signer(account_seed).id);
-    return `${readAccount(await ask(node, "state_getStorage", owner, block)).free}`;
+    const [{ changes }] = await ask(node, "state_queryStorageAt", owners, block);
+    return `${changes.reduce((sum: bigint, [, value]: Hex[]) => sum + readAccount(value).free, 0n)}`;
   };
   const before = await balance();
   const paid = await node.metric("kestrel_key_rewards_tsr_total");

@@ -2,6 +2,7 @@
 
 import { Peer } from "../../../attacks/harness/peer.js";
 import { Tag } from "../../../attacks/protocol/wire.js";
+import { RECOVERY_MILLIS } from "../../checker/progress.js";
 import { Port, relayedNode } from "../../common/layout.js";
 import { now, until } from "../../common/time.js";
 import { view } from "../chain-view.js";
@@ -9,7 +10,7 @@ import { type Act, bounce, next, oneOfEach, overAThird, start, stop } from "../f
 import { apart, cut, heal, pause, seated, START_MILLIS, withQuorum } from "../faults.js";
 import { genesis } from "../genesis.js";
 import type { Machine } from "../machine.js";
-import { hosts, kFull, nodes, oFull, others, SUBNET } from "../network.js";
+import { hosts, kFull, machines, nodes, oFull, others, pair, signer, SUBNET } from "../network.js";
 import { need, notStaged, plan, record, SLOT_MILLIS, slots } from "../run.js";
 
 const fullNodes = [kFull, oFull];
@@ -59,6 +60,10 @@ async function hide(list: Machine[]): Promise<void> {
 function meetEveryone(node: Machine): void {
   const noPins = { "network.pinned": undefined, "network.pinned_only": undefined };
   node.configure({ ...relayedNode(node.host, hosts), ...noPins });
+}
+
+function isVoting({ status }: Machine): boolean {
+  return status?.caughtUp && status.keys.every(({ voting }: any) => voting);
 }
 
 async function restThenPay(): Promise<void> {
@@ -129,6 +134,25 @@ export const ROUTES: Record<string, Act> = {
     }, 70)();
     await stop(changed);
     changed.forEach(meetEveryone);
+  },
+
+  // Every validator is hidden. One restarts, then over a third with the signer, then everything.
+  "hidden-restarts": async () => {
+    const hidden = others(fullNodes);
+    await hide(hidden);
+    for (const list of [
+      machines,
+      [plan.pick(seated())],
+      [...oneOfEach(), ...pair, signer],
+      machines,
+    ]) {
+      await bounce(list);
+      record("healed");
+      await until(() => hidden.every(isVoting), RECOVERY_MILLIS);
+      await someFinality();
+    }
+    await stop(nodes);
+    nodes.forEach(meetEveryone);
   },
 
   // A member may ask its boot nodes to relay, and a key with no seat asks every peer.

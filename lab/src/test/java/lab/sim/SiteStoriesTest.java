@@ -99,9 +99,10 @@ class SiteStoriesTest {
     /** As sentries of version 0.3.0 may. Their challenges and claims still get through. */
     void loseTheTwinsHeartbeats() {
       Key key = Signer.keyOf(twins.getFirst().seeds.getFirst());
-      world.wires.withhold((to, message) -> open.contains(to)
-          && message instanceof Heartbeats batch
-          && batch.heartbeats().stream().anyMatch(heartbeat -> heartbeat.member().equals(key)));
+      world.wires.withhold((to, message) ->
+          open.contains(to)
+              && message instanceof Heartbeats batch
+              && batch.heartbeats().stream().anyMatch(heartbeat -> heartbeat.member().equals(key)));
     }
 
     /** A hidden validator and a copy of its files start while the site is down. */
