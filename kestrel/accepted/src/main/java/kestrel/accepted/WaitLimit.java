@@ -11,6 +11,7 @@ import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.txpool.KnownTransaction;
+import kestrel.txpool.PooledTransaction;
 import kestrel.txpool.SubmitResult;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +98,12 @@ public final class WaitLimit {
     }
     AgedPlaces own = waiting.getOrDefault(address, NOTHING);
     if (wouldExpire(head)) {
-      return isLight(own) && isTrifle(takenAtThisHead + passing);
+      // Some node may be refusing nothing, so each keeps a share. Half is for light addresses
+      // alone.
+      long taken = takenAtThisHead + passing;
+      return isLight(own)
+          ? isTrifle(taken)
+          : isTrifle(2 * taken) && isGettingThrough(address, own, head);
     }
     return isLight(own)
         || (!mustEmptySocket(behindMillis) && (!isLong || isGettingThrough(address, own, head)));
@@ -124,7 +130,7 @@ public final class WaitLimit {
   /** Its payments outrank the backlog, or it sends fewer than it is served. */
   private boolean isGettingThrough(String address, AgedPlaces own, long head) {
     return paces.get(address) instanceof Pace pace
-        && waitMillis(own.ageAt(head), own.total(), pace.endingAt(finalizedSlot)) < soonMillis;
+        && waitMillis(own.ageAt(head), own.total(), pace.sinceFirst(finalizedSlot)) < soonMillis;
   }
 
   private boolean isLight(AgedPlaces own) {
@@ -136,7 +142,7 @@ public final class WaitLimit {
   }
 
   /** What is sent again and again uses up its era. */
-  private boolean endsTooSoon(Transaction transaction, long head) {
+  boolean endsTooSoon(Transaction transaction, long head) {
     long neededBlocks =
         isCrowded()
             ? Math.ceilDiv(lateMillis, params.slotMillis()) + MARGIN_SLOTS
@@ -182,7 +188,11 @@ public final class WaitLimit {
   }
 
   Arrival kept(String address, KeptTransaction kept) {
-    Arrival arrival = new Arrival(address, backlog.placesOf(kept.known), kept.takenAt);
+    // A gap says nothing of how its address is served, and one refusal would cause the next.
+    boolean isBehindGap =
+        kept.known.pooled() instanceof PooledTransaction entry && !entry.isReady();
+    long since = isBehindGap ? AgedPlaces.AGELESS : kept.takenAt;
+    Arrival arrival = new Arrival(address, backlog.placesOf(kept.known), since);
     takenAtThisHead += arrival.places;
     count(arrival, 1);
     return arrival;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -140,6 +141,17 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void aTipLetsInNeitherAHeavyTransactionNorOneWhoseEraIsEnding() {
+    finalizeEmptyBlocks(70);
+    floodUntilRefused();
+    Transaction heavy = sentBy(WALLET, 0, 1);
+    chain.weights.put(heavy, 80_100_000L);
+    assertThat(submit(heavy, FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(bornAt(70 - 60, WALLET, 0, 1), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(bornAt(70, WALLET, 0, 1), FLOOD)).isEqualTo(new SubmitResult.Added());
+  }
+
+  @Test
   void aTipThatMostOfferPassesNoLonger() {
     floodUntilRefused();
     assertThat(
@@ -215,6 +227,15 @@ class WaitLimitTest extends RecordsFixture {
         .hasSize(BLOCK / 16);
   }
 
+  @Test
+  void anAddressThatIsGettingThroughKeepsAShareBesideANodeThatRefusesNothing() {
+    chain.lastBlock = 64;
+    takenFrom(WALLET, TILL);
+    finalize(fill(BLOCK));
+    IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 0, 0)));
+    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(Math.ceilDiv(BLOCK, 32));
+  }
+
   private void offerHeavy(Transaction transaction) {
     chain.weights.put(transaction, 1_000_000_000L);
     offer(transaction);
@@ -263,16 +284,56 @@ class WaitLimitTest extends RecordsFixture {
   @Test
   void anAddressWhosePaymentsAreQuickIsNotRefusedForAnotherNodesBacklog() {
     List<Transaction> paid = new ArrayList<>();
-    IntStream.range(0, 100).forEach(nonce -> paid.add(sentBy(WALLET, nonce, 0)));
+    IntStream.range(0, 20).forEach(nonce -> paid.add(sentBy(WALLET, nonce, 0)));
     paid.forEach(each -> submit(each, TILL));
     IntStream.range(0, TAKEN).forEach(i -> offer(sentBy(i % FLOODERS, i / FLOODERS, 0)));
     finalize(extend(paid.toArray(Transaction[]::new)));
-    submit(sentBy(WALLET + 2, 0, 0), TILL);
-    // 100 in 4U, for 3U and two slots.
-    assertThat(
-            IntStream.range(0, 127)
-                .takeWhile(i -> submit(sentBy(WALLET + 1, i, 0), TILL).isTaken()))
-        .hasSize(125 - 1);
+    // 20 in a slot, for 3U and two slots.
+    assertThat(takenFrom(WALLET + 1, TILL)).isBetween(100L, 101L);
+  }
+
+  @Test
+  void aNewAddressThatOutranksTheBacklogSoonHasRoomHoweverManyAddressesFlood() {
+    floodUntilRefused();
+    IntStream.range(0, 64).forEach(i -> sendUntilRefused("bot " + i));
+    chain.date++;
+    assertThat(takenFrom(WALLET, TILL)).isEqualTo(AcceptedRoom.SHORT_RUN);
+    finalize(fill(BLOCK));
+    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(80);
+    finalize(fill(BLOCK));
+    assertThat(takenFrom(WALLET + 2, TILL)).as("all that it sends").isEqualTo(Byte.MAX_VALUE);
+  }
+
+  @Test
+  @KnownBug(value = "flood-refuses-busy-wallets", failsWith = "taken of what outranks the flood")
+  void whatLeavesAFloodMostOfEachBlockIsNotRefusedForIt() {
+    chain.lastBlock = 64;
+    takenFrom(WALLET, TILL);
+    finalize(fill(BLOCK));
+    IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 0, 0)));
+    chain.date++;
+    assertThat(takenFrom(WALLET + 1, TILL))
+        .as("taken of what outranks the flood")
+        .isEqualTo(Byte.MAX_VALUE);
+  }
+
+  @Test
+  void oneOldGapDoesNotCostAnAddressItsRoom() {
+    submit(sentBy(WALLET + 2, 1, 0), TILL);
+    finalizeEmptyBlocks(4);
+    takenFrom(WALLET, TILL);
+    finalize(fill(BLOCK));
+    floodUntilRefused();
+    chain.date++;
+    assertThat(takenFrom(WALLET + 1, TILL))
+        .as("taken of what outranks the flood")
+        .isEqualTo(Byte.MAX_VALUE);
+  }
+
+  private long takenFrom(int sender, String address) {
+    return IntStream.range(0, Byte.MAX_VALUE)
+        .takeWhile(nonce -> submit(sentBy(sender, nonce, 0), address).isTaken())
+        .count();
   }
 
   @Test
