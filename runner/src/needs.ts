@@ -68,6 +68,7 @@ const ROWS: [RegExp, Partial<Needs>][] = [
   [/\/SimulatorTest.java#everyPromise/, { cores: 4, seconds: 70 }],
   [/\/DiffTest/, { seconds: 130 }],
   [/\/scenario\/ShortFormsTest/, { cores: 4, seconds: 100, isSplit: true }],
+  [/\/scenario\/ShortFormsTest.java#everyKeyOfASite/, { cores: 6, seconds: 380 }],
 
   [/^static checks|^runtime\/|^kestrel\/engine\/|^lab\/.*\/sim\//, { isPatient: true }],
   [/^ordo\/test\/(plants|vectors)\./, { isPatient: true }],

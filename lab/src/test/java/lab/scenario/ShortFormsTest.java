@@ -9,12 +9,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import kestrel.conformance.Json;
+import kestrel.crypto.KnownBug;
 import lab.Folders;
 import lab.Repository;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
 
-/** Runs each file of lab/scenarios/short on real processes. */
+/** Runs each file of lab/scenarios/short, and the restarts of a site, on real processes. */
 class ShortFormsTest {
   private static final Path SCENARIOS = Repository.path("lab/scenarios/short");
 
@@ -48,6 +52,31 @@ class ShortFormsTest {
     if (!Files.exists(folder.resolve("failed-1"))) {
       Folders.delete(folder);
     }
+  }
+
+  /**
+   * All is demanded but the bound on the last pause, which counts the start of eleven processes.
+   */
+  @Test
+  @KnownBug(value = "cold-starts-miss-resumption", failsWith = "finality is back in time")
+  void everyKeyOfASiteVotesAgainAfterItsRestarts() throws IOException, InterruptedException {
+    Path folder = Repository.path("lab/target/short-forms/site-restarts");
+    String output = run(SCENARIOS.resolveSibling("site-restarts.toml"), folder).output();
+
+    JsonNode report = Json.parse(Files.readString(folder.resolve("judged/report.json")));
+    for (String list : List.of("void", "missed", "open_bugs")) {
+      assertThat(report.get(list)).as("%s", output).isEmpty();
+    }
+    List<String> violated =
+        report
+            .get("checks")
+            .valueStream()
+            .filter(check -> check.get("violations").asInt() > 0)
+            .map(check -> check.get("name").asString())
+            .toList();
+    assertThat(violated).as("%s", output).isSubsetOf("pauses-are-limited");
+    assertThat(violated).as("finality is back in time").isEmpty();
+    Folders.delete(folder);
   }
 
   private static Outcome run(Path scenario, Path folder) throws IOException, InterruptedException {
