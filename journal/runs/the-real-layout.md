@@ -13,9 +13,10 @@ The machine was crowded throughout, with a load of 60 to 150 on 32 cores, so no 
 | Today's layout, with that and a trial wait before sealing | 3, shared with the last | Yes | 63 s, against 53 |
 | The same | 3 | Yes | 56 s, of which 19 were the start |
 | Today's layout, with heartbeats on every path | 3 | Yes | 62 s, of which 30 were the start |
+| The same, later, as the test runs it | 3 | Yes | Within 53 s. The run passed |
 
 The first two layouts hid the bug: a hidden member asks its only peer for heartbeats. It takes public members that have three others as peers.
-The bound on finality has not been met, so the test demands all else, and expects that one to fail as `cold-starts-miss-resumption`. It is not shown that slow starts are the only cause.
+The bound on finality was met in only one run, so the test demands all else, and expects that one to fail as `cold-starts-miss-resumption`. It is not shown that slow starts are the only cause.
 
 ## The other short scenarios, with 600 keys, on four shared cores
 
