@@ -26,3 +26,44 @@ The cores were saturated, and no run was repeated. These are not traced:
 | Finality resumes | 730 | [`untrusted-pair-stalls`](../bugs/open/untrusted-pair-stalls.md) |
 | A refused block gets no vote | -57 | The checker's mistake, which is mended: it counted a refusal that came just before the operator's choice |
 | Durable before sent | 305, 1138, 3074 | The checker's mistake, which is mended: it asked for the headers of a fork that the disk had let go. With that one line changed, all three pass |
+
+Seed 8105 played 6,133 runs of the merged proof, at `7e1f46edc`, with no second signature. It stopped for lack of time, short of the 20,000 that a rule of signing should have. None of its 49 failures was traced:
+
+| Promise | Runs |
+|---|---|
+| The alarm within two slots | -3, and every 51st below it |
+| The other client's pace | 2100, and 19 below zero, of which the first is -27 |
+| Payments go on despite one client's bug | 795, 2706, -639 |
+| No false alarm | 3750 |
+
+## The rule of being heard
+
+The changes from `48a926925` to `4b77952c1` are a cure of five open bugs, in the spec and both clients. They are in history, and not in the product. Their own journal page is `decisions/signing/being-heard.md` at that commit.
+A key would resume only once a value of its own heartbeat had come back, and would wait a lease and 2 s from each start before it sealed.
+
+| Trial | Result |
+|---|---|
+| 9,500 simulated runs, before its last change | No second signature but those of open bugs |
+| Of those, 8,000 of seed 771001 | Two halts, of which one was traced to [`slow-members-wait-for-a-dead-one`](../bugs/open/slow-members-wait-for-a-dead-one.md). Seven lags behind liars, not traced. Eight of "durable before sent", which are the checker's mistake above: all pass with that line |
+| Two testers, with up to 600 keys, sentries of 0.3.0 and signers | No key signed twice |
+| Not traced, on crowded cores | One restart of 600 keys had no finality for 90 s, and passed twice afterwards. One launch on the fast preset stalled at block 7. Twins behind signers, whose keys a quorum needed, fenced each other for good in 2 runs of 2, with no control |
+
+It needs 20,000 runs, those traces, the scenarios with restarts, whose deadlines its wait may break, and a second reader of its restated tests.
+
+## Real processes, after the mends
+
+| Run | Result |
+|---|---|
+| `rolling-upgrade.toml`, seed 7, from `4ade88f4` and from `7cca5b06` to `7e1f46edc` | Both passed, with longest pauses of 1.1 and 2.0 slots. One payment of the second took 92 s, which was not traced |
+| `large-upgrade.toml` | Passed |
+
+## Leads that no run followed
+
+- `safeToStop` stayed true for about 5 s after two of four validators froze.
+- A switch that carries an untrusted copy took the trust from a key that was at work at its destination, once.
+- Just after a restart, with no flood, a Kestrel refused an era of four blocks as busy, once.
+- A payment that no author takes may narrow every door for 64 blocks. And the door may let any number in behind a gap.
+- Behind sentries of 0.3.0, Ordo twins had 20 of 180 keys voting, 20 s after finality returned.
+- Adoption may copy payments beyond `rpc.keepers`. A backup from before the upgrade, restored under 0.3.0, may find no list of keepers.
+- Kestrel's reserve of open files seems to ignore a large `max_peers`. The printed `submit` line does not quote paths, and `kestrel signer --version` prints nothing.
+- `LateStoriesTest.aPairsAlarmIsOnTimeThoughTheBugStrikesWhileAKeyPasses` no longer shows its bug, though nothing mended that.

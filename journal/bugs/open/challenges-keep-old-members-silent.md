@@ -7,3 +7,5 @@
 **Cause.** Only read. The old member's value changes in every period, so upgraded members go on making rolls, and their heartbeats name those. A node of 0.2.0 cannot find a roll.
 
 **A cure to try.** Make no roll while a recent head echoes an earlier value of each silent member.
+
+A cure is in history, with [the rule of being heard](../../runs/testing-after-0.3.0.md#the-rule-of-being-heard).

@@ -7,3 +7,5 @@
 **Cause.** The old release kept no count of moves (S11), so the file looks newer than the log.
 
 **A cure to try.** Let an import that adds nothing wake a log with no recorded move only as untrusted. A key that returns unchanged would then lose its trust, once.
+
+**Expected failure.** `MovingAKeyTest.norIfItLeftUnderAReleaseThatCountedNoMoves`.

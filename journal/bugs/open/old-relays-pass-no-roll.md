@@ -8,6 +8,6 @@
 
 **The way out** is to upgrade the sentry. Finality was back 8 s later. To avoid it, upgrade sentries and relays before validators.
 
-**Why it is left.** No cure was built. One to try is to have each node work out the list from the heartbeats that it holds, when no roll comes. One faulty member could spoil that, but it needs no message.
+**Why it is left.** A cure is in history, with [the rule of being heard](../../runs/testing-after-0.3.0.md#the-rule-of-being-heard). It is to have each node work out the list from the heartbeats that it holds, when no roll comes. One faulty member could spoil that, but it needs no message.
 
 **Expected failure.** `OutageStoriesTest.keysResumeBehindSuchARelay`, whose relay is today's engine with no features.

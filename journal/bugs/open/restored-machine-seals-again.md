@@ -7,3 +7,5 @@
 **Cause.** The wait before a resumed key seals counts from the head, so it is only 2T if that is old. The earlier process may have sealed 3U ahead, and the default mirror was restored too.
 
 **A cure to try.** Wait `LEASE` from each start.
+
+A cure is in history, with [the rule of being heard](../../runs/testing-after-0.3.0.md#the-rule-of-being-heard).

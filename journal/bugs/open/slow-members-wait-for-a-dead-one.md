@@ -9,3 +9,5 @@
 **Why it is left.** Its cure, to count slow imports only while the last block came within 2U, is built with that of [`unheard-twins-resume`](unheard-twins-resume.md), and has not been through the simulator.
 
 **Expected failure.** `WordsTest.orUntilNoBlockHasComeForTwoUnits`.
+
+A cure is in history, with [the rule of being heard](../../runs/testing-after-0.3.0.md#the-rule-of-being-heard).

@@ -12,3 +12,5 @@
 It changes a rule of signing, and has had 9,500 of the 20,000 simulated runs that such a change needs.
 
 **Expected failure.** `SiteStoriesTest.norDoThoseWhoseHeartbeatsNeverLeave`.
+
+A cure is in history, with [the rule of being heard](../../runs/testing-after-0.3.0.md#the-rule-of-being-heard).

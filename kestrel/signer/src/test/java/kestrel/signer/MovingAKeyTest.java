@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.files.MemoryDisk;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
@@ -158,6 +159,21 @@ class MovingAKeyTest {
 
     assertThat(between.start().logs()).isEmpty();
     assertThat(between.openLogs().export().toJson()).isEqualTo(later.toJson());
+  }
+
+  @Test
+  @KnownBug(value = "old-export-is-woken-by-repeated-import", failsWith = "trusted logs")
+  void norIfItLeftUnderAReleaseThatCountedNoMoves() throws Exception {
+    SigningHistory older = exportAfter(Machine.trusted(), prevote(4, 1));
+    Machine between = new Machine();
+    between.openLogs().importHistory(older);
+    exportAfter(between, List.of());
+    between.logDisk.delete("moves");
+    between.logDisk.syncFolder();
+
+    between.openLogs().importHistory(older);
+
+    assertThat(between.start().logs()).as("trusted logs").noneMatch(SigningLog::trusted);
   }
 
   @Test
