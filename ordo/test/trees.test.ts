@@ -139,22 +139,19 @@ test("with every parent holding back all votes, or forging them, it goes on by t
   await leaf.finalizesMore(4);
 
   const [have, signatures] = [toBitmap(2n, MEMBERS), [Buffer.alloc(64)]];
-  // A vote of a round that the leaf has left is dropped unchecked (N7), and a Status may be that old.
-  await until("both are gone", () => {
-    const open = hubs.filter(({ below }) => !below.peer.closedBy);
-    for (const { below } of open) {
-      const { setId, round } = below.all("status").at(-1)!;
-      const ballot = {
-        setId,
-        round: round + 1,
-        kind: PREVOTE,
-        targetHash: ZERO_HASH,
-        targetNumber: 1,
-      };
-      below.peer.send({ type: "votes", ...ballot, have, included: have, signatures });
-    }
-    return open.length === 0;
-  });
+  for (const { below } of hubs) {
+    // A vote of a past round is dropped unchecked (N7), and only a quiet peer's Status is held back.
+    const { setId, round } = below.all("status").at(-1)!;
+    const ballot = {
+      setId,
+      round: round + 1,
+      kind: PREVOTE,
+      targetHash: ZERO_HASH,
+      targetNumber: 1,
+    };
+    below.peer.send({ type: "votes", ...ballot, have, included: have, signatures });
+  }
+  await until("both are gone", () => hubs.every(({ below }) => below.peer.closedBy));
   await until("it says why", () => leaf.output.match(/dropped .*bad signature/g)?.length === 2);
   await leaf.finalizesMore(4);
 });
