@@ -40,6 +40,7 @@ final class Punctuality {
     world.agenda.runUntil(Math.max(world.params.genesisMillis(), 1000) + world.slots(3));
     run.await("keys vote again", sound, Run::isBackAtWork);
     if (world.params.genesisMillis() == 0
+        && world.scenario.roles().contains(Scenario.Role.TRAITOR)
         && world.params.widthMillis() >= world.params.slotMillis()) {
       liarsGoFirstMillis = world.agenda.now() + world.slots(RETURNING_SLOTS);
     }
