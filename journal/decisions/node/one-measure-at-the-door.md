@@ -29,6 +29,26 @@ Kept: the pace, of the network and of each address, and the rule for a socket th
 - Counting only each sender's next one cured that, but senders with runs behind many addresses then waited for 36 blocks in `OverloadTest`, against its bound of 32. So all count once the queue has aged.
 - Any tip above the median passed. A tester then had [596 of 800 tipped payouts expire](../../bugs/fixed/tipped-payouts-pass-the-door.md).
 
+## Twice the capacity, on both clients
+
+These are runs of `lab/scenarios/excess/eras.toml`, with eight nodes and the lab on five cores of a crowded machine.
+
+| Commit | Seed | Load | Accepted, and all final | Refused | Never answered in time | Verdict |
+|---|---|---|---|---|---|---|
+| `571456b3e` | 1 | 160 s, two crashes | 67,795 | 74,508 | 0 | Passed. The longest wait was 5.8 s |
+| `4737d94a6` | 2 | Ten minutes, beside three other networks | 174,883 | 423,732 | 13,640 | **Failed,** also for four slow restarts |
+| `50662cc29` | 2 | Ten minutes, the last third beside the whole test suite | 250,904 | 349,901 | 11,495 | **Failed** |
+
+No payment that a node said it had accepted expired or vanished. The failures are [payments that got no answer](../../bugs/open/overloaded-ordo-answers-late.md).
+
+## Tests and promises that changed
+
+- `quotes.test.ts` needs a queue of 48 blocks, and a payment that expires in it. Its flood, and the payments that must be outbid, now enter by a node that refuses nothing. The wallets that must get in use a second, default node. No assertion changed.
+- `busy.test.ts` may send 11,000 and the recorder's crowd is 12,288, since the first refusal now comes at 10,000.
+- `WaitLimitTest` lost the cases of the deleted estimates. Its bound on `retry_after_millis` went from U to 2U, as the guide's did. The spec's 4U is unchanged.
+- Five scenarios that queue for minutes sign with an era of 4,096, as do all that have steps, unless they say otherwise.
+- Three promises are weaker. A resend is no longer taken sooner than a new payment. "At least 2,048 at once" is now in places, at most a block, and only while the node is not crowded. "Fewer than 16 waiting" is in places, and gives way where payments might expire.
+
 ## What it costs
 
 - **An address with nothing waiting can now be refused,** when its payment or others might expire. No node can promise both.
