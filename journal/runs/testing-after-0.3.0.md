@@ -67,3 +67,15 @@ It needs 20,000 runs, those traces, the scenarios with restarts, whose deadlines
 - Adoption may copy payments beyond `rpc.keepers`. A backup from before the upgrade, restored under 0.3.0, may find no list of keepers.
 - Kestrel's reserve of open files seems to ignore a large `max_peers`. The printed `submit` line does not quote paths, and `kestrel signer --version` prints nothing.
 - `LateStoriesTest.aPairsAlarmIsOnTimeThoughTheBugStrikesWhileAKeyPasses` no longer shows its bug, though nothing mended that.
+
+## Tests that changed, and their second readers
+
+Each was judged by reading alone, by someone who had not written it.
+
+| Test | Verdict |
+|---|---|
+| `quotes.test.ts` | **Not as strict.** Its phase with outbid wallets uses only the node that refuses nothing. It should run at the default node too, where each payment is refused at no cost, or ends as before |
+| `WaitLimitTest`, `busy.test.ts`, and Ordo's test of its door | Looser where [the door's rule](../decisions/node/one-measure-at-the-door.md) is |
+| The simulator's `Punctuality` | It failed in run -7 of seed 1, and counts that lag under [an open bug](../bugs/open/liar-goes-first-after-a-start.md). Two readers narrowed that to empty slots beside a traitor. It does not ask whose slots they were |
+| The recorder's P11 | Stricter, but for the 500 ms after a restart |
+| Ordo's tests of terms and of trees, `PairSignerTest`, the simulator's bans and saved headers | As strict. The test of trees failed once in the full run, perhaps because it forged a vote of an old round. That was not reproduced |
