@@ -20,6 +20,7 @@ const LEAST_BACKLOG = 2048;
 const BATCH = 100;
 const FLOODERS = 2 * BATCH;
 /** An idle node takes five blocks of 2,000. */
+const [FULL_BLOCKS, FULL_BACKLOG] = [5, 10_000];
 const MOST_BATCHES = 110;
 const SINK = person("sink");
 
@@ -59,7 +60,7 @@ class Flood {
   }
 
   async untilRefused(node: Node): Promise<any> {
-    for (let batch = 0; batch < MOST_BATCHES; batch++) {
+    while (this.accepted.length < MOST_BATCHES * BATCH) {
       const [error] = await this.send(
         node,
         this.senders.map((_, index) => this.next(index)),
@@ -117,6 +118,15 @@ async function floodInAStall(t: TestContext, network: Network, flooders: Signer[
     assert.deepEqual(await flood.send(node, [flood.next(0, 10n ** 9n)]), [], "a tip passes");
     assert.deepEqual(await flood.send(node, [flood.next(0)], "127.0.0.2"), [], "so do others");
   }
+  // A node also refuses for the age of what is ready, and that ends when a block has taken it.
+  const taken = () => floods.flatMap(({ accepted }) => accepted).length;
+  for (let before = 0; before < taken() && taken() < FULL_BACKLOG;) {
+    before = taken();
+    await sleep(FULL_BLOCKS * SLOT_MILLIS);
+    for (const [index, node] of doors.entries()) {
+      assert.equal((await floods[index].untilRefused(node)).code, NO_ROOM);
+    }
+  }
   const payments = await Promise.all(
     libraries.map(({ name, library, node }) => beginToPay(name, library, node, t.signal)),
   );
@@ -124,7 +134,7 @@ async function floodInAStall(t: TestContext, network: Network, flooders: Signer[
   third.signal("SIGCONT");
 
   for (const paid of payments) assert.equal(await paid(), AMOUNT);
-  const owed = AMOUNT * BigInt(floods.flatMap(({ accepted }) => accepted).length);
+  const owed = AMOUNT * BigInt(taken());
   const sunk = () => libraries[0].library.balance(SINK);
   while ((await sunk()) < owed) await sleep(SLOT_MILLIS, null, { signal: t.signal });
   assert.equal(await sunk(), owed, "all that was accepted has run, and nothing else");
