@@ -1,5 +1,6 @@
 package kestrel.accepted;
 
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -9,7 +10,7 @@ final class AgedPlaces {
   static final long AGELESS = Long.MIN_VALUE;
 
   /** No refusal has helped what is older, and it must not keep others out for good. */
-  private static final int OLDEST_BLOCKS = 64;
+  static final int OLDEST_BLOCKS = 64;
 
   private final NavigableMap<Long, Long> bySince = new TreeMap<>();
   private long total;
@@ -24,7 +25,19 @@ final class AgedPlaces {
     return total;
   }
 
-  /** By how many blocks its oldest has been passed over. */
+  /** Those that came more than so many blocks before this head. */
+  long olderThan(long blocks, long head) {
+    return bySince.tailMap(head - OLDEST_BLOCKS).entrySet().stream()
+        .filter(each -> isOlderThan(blocks, head, each.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  static boolean isOlderThan(long blocks, long head, long since) {
+    return head - since > blocks && head - since <= OLDEST_BLOCKS;
+  }
+
+  /** By how many blocks the head has risen since its oldest came. */
   long ageAt(long head) {
     return bySince.ceilingKey(head - OLDEST_BLOCKS) instanceof Long since
         ? Math.max(0, head - since)

@@ -19,8 +19,8 @@ import kestrel.txpool.TransactionPool;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses what the {@link WaitLimit} has no room for, before it is validated, unless R5.1 lets it
- * pass in any case. Any thread may call.
+ * Refuses what the {@link WaitLimit} has no room for, unless R5.1 lets it pass in any case. It is
+ * validated first only if its priority decides. Any thread may call.
  */
 final class BusyCheck {
   /** Only half can outbid the median tip, but that would bound nothing if they could be heavy. */
@@ -80,22 +80,51 @@ final class BusyCheck {
      * Those with room are taken first, since the rest may repeat them, or be what they wait for.
      */
     List<SubmitResult> screen(long behindMillis) {
+      List<Integer> toRank = new ArrayList<>();
       List<Integer> rest = new ArrayList<>();
       pool.runLocked(() -> {
         for (int i = 0; i < results.length; i++) {
-          if (waitLimit.hasRoom(transaction(i), address, pool.head().number(), behindMillis)) {
-            pass(i);
-          } else {
-            rest.add(i);
+          switch (waitLimit.roomFor(transaction(i), address, pool.head().number(), behindMillis)) {
+            case ENOUGH -> pass(i);
+            case IF_IT_LEADS -> toRank.add(i);
+            case NONE -> rest.add(i);
           }
         }
       });
       takePassed();
+      if (!toRank.isEmpty()) {
+        rest.addAll(screenByRank(toRank, behindMillis));
+        rest.sort(null);
+        takePassed();
+      }
       if (!rest.isEmpty()) {
         screenByName(rest);
         takePassed();
       }
       return Arrays.asList(results);
+    }
+
+    /** Gives those that do not lead. Each that passes leaves its address less room for the next. */
+    private List<Integer> screenByRank(List<Integer> toRank, long behindMillis) {
+      return pool.atHead(
+          at -> pool.validator().validateAll(at, toRank.stream().map(this::transaction).toList()),
+          validities -> {
+            List<Integer> rest = new ArrayList<>();
+            for (int i = 0; i < toRank.size(); i++) {
+              int index = toRank.get(i);
+              var room =
+                  waitLimit.roomFor(
+                      transaction(index), address, pool.head().number(), behindMillis);
+              if (room == WaitLimit.Room.ENOUGH
+                  || (room == WaitLimit.Room.IF_IT_LEADS
+                      && waitLimit.leads(validities.get(i), address))) {
+                pass(index);
+              } else {
+                rest.add(index);
+              }
+            }
+            return rest;
+          });
     }
 
     private void screenByName(List<Integer> rest) {

@@ -3,6 +3,8 @@ package kestrel.accepted;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import kestrel.execution.Validity;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
@@ -24,6 +26,12 @@ final class NetworkBacklog {
   /** The best pace of so long counts, since a pause says nothing of what a network can carry. */
   private static final int MEMORY_UNITS = 8;
 
+  /** So small a part of a block keeps nothing out of it. */
+  private static final int TRIFLES_PER_BLOCK = 16;
+
+  /** What leads may take one of so many parts of a block, and runs another. */
+  private static final int SHARES_PER_BLOCK = 4;
+
   /** A block of the head's chain above F. */
   private record Unfinalized(long number, long places, int transactions) {}
 
@@ -33,6 +41,14 @@ final class NetworkBacklog {
 
   /** Those of the ready that have an era. */
   final AgedPlaces expiring = new AgedPlaces();
+
+  private final PlacesByPriority ranked = new PlacesByPriority();
+
+  /** Those of the ready that no earlier one could leave unable to pay. */
+  private final PlacesByPriority rankedThatPay = new PlacesByPriority();
+
+  /** The numbers of the recent blocks of the head's chain that were short of space. */
+  private final NavigableSet<Long> tight = new TreeSet<>();
 
   private final ChainParams params;
   private final Deque<Unfinalized> unfinalized = new ArrayDeque<>();
@@ -68,6 +84,10 @@ final class NetworkBacklog {
   void readyChanged(PooledTransaction entry, int by) {
     long places = by * placesOf(entry);
     ready.change(entry.readySince(), places);
+    ranked.change(entry.priority, places);
+    if (entry.wasNextWhenReady()) {
+      rankedThatPay.change(entry.priority, places);
+    }
     if (entry.lastBlock != Validity.Valid.NO_EXPIRY) {
       expiring.change(entry.readySince(), places);
       expiringThatPay += entry.wasNextWhenReady() ? places : 0;
@@ -75,13 +95,33 @@ final class NetworkBacklog {
     transactions += by;
   }
 
+  /** Its transactions still count as ready. */
   void enacted(Header block, List<KnownTransaction> held) {
     long places = Math.min(held.stream().mapToLong(this::placesOf).sum(), params.maxTransactions());
     unfinalized.addLast(new Unfinalized(block.number(), places, held.size()));
     count(unfinalized.getLast(), 1);
+    if (10 * places >= 9L * params.maxTransactions() || leavesOldOnes(block.number(), held)) {
+      tight.add(block.number());
+    }
+    tight.headSet(block.number() - AgedPlaces.OLDEST_BLOCKS).clear();
   }
 
-  void retracted() {
+  /** An author that sheds load makes small blocks, and one that has run out of fuel may too. */
+  private boolean leavesOldOnes(long number, List<KnownTransaction> held) {
+    long blocks = params.slotsIn(1);
+    long old = ready.olderThan(blocks, number);
+    for (KnownTransaction each : held) {
+      if (each.pooled() instanceof PooledTransaction entry
+          && entry.isReady()
+          && AgedPlaces.isOlderThan(blocks, number, entry.readySince())) {
+        old -= placesOf(entry);
+      }
+    }
+    return !isTrifle(old);
+  }
+
+  void retracted(Header block) {
+    tight.remove(block.number());
     if (unfinalized.pollLast() instanceof Unfinalized last) {
       count(last, -1);
     }
@@ -102,6 +142,28 @@ final class NetworkBacklog {
   private void count(Unfinalized block, int by) {
     placesInBlocks += by * block.places;
     transactions += (long) by * block.transactions;
+  }
+
+  /** In blocks. Only tight ones count, since no refusal helps what a block had space for. */
+  long ageOf(AgedPlaces queue, long head) {
+    long since = head - queue.ageAt(head);
+    return since == head ? 0 : tight.tailSet(since, false).size();
+  }
+
+  /**
+   * Whether a block would take it at once, and still have most of its places for the rest. A run
+   * that may never pay costs one fee, and so keeps out only other runs.
+   *
+   * @param passing places whose priority is not yet known
+   */
+  boolean hasShareFor(Validity.Valid valid, long passing) {
+    return (valid.nonce() == valid.accountNonce() ? rankedThatPay : ranked)
+        .hasFewerFrom(
+            valid.priority(), Math.ceilDiv(params.maxTransactions(), SHARES_PER_BLOCK) - passing);
+  }
+
+  boolean isTrifle(long places) {
+    return places * TRIFLES_PER_BLOCK < params.maxTransactions();
   }
 
   long places() {

@@ -50,7 +50,7 @@ record RecordUpkeep(Records records, WaitLimit waitLimit, UsualTip usualTip)
 
   @Override
   public void retracted(Header block) {
-    waitLimit.backlog.retracted();
+    waitLimit.backlog.retracted(block);
     records.retract(block);
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import kestrel.execution.TransactionEra;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * goes last. It may well do so, since a newcomer can outrank it by a tip, by its kind, or only
  * because the price has moved. So while anything is being passed over, the room for others shrinks,
  * until a block has space for it. What peers sent counts too, so all nodes close together.
+ *
+ * <p>What outranks nearly all that waits still has a share of each block. That is counted in the
+ * pool, and so is the network's, however many nodes take payments.
  */
 public final class WaitLimit {
   private static final int SOON_UNITS = 3;
@@ -32,9 +36,6 @@ public final class WaitLimit {
   /** From soon to late, and again from there to the end of the shortest era that is taken. */
   private static final int MARGIN_SLOTS = 8;
 
-  /** So small a part of a block keeps nothing out of it. */
-  private static final int TRIFLES_PER_BLOCK = 16;
-
   private static final int MOST_LIGHT_ADDRESSES = 512;
   private static final int MAX_ADDRESSES = 8_192;
 
@@ -44,6 +45,13 @@ public final class WaitLimit {
    * @param since the head's number when it came
    */
   record Arrival(String address, long places, long since) {}
+
+  enum Room {
+    ENOUGH,
+    /** Only the program knows its priority. */
+    IF_IT_LEADS,
+    NONE
+  }
 
   private static final AgedPlaces NOTHING = new AgedPlaces();
 
@@ -57,10 +65,12 @@ public final class WaitLimit {
   private final Map<String, AgedPlaces> waiting = new HashMap<>();
   private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
 
+  /** How many more of an address's did not lead than did, at this head. Each cost a validation. */
+  private final Map<String, Integer> askedInVain = new BoundedMap<>(MAX_ADDRESSES);
+
   /** The places of those that have passed, and are still being validated. */
   private long passing;
 
-  private long takenAtThisHead;
   private long finalizedSlot;
 
   /** When the backlog was last found long. */
@@ -83,30 +93,39 @@ public final class WaitLimit {
    *
    * @param behindMillis a node that is slower than the network has its queue in the client's socket
    */
-  boolean hasRoom(Transaction transaction, String address, long head, long behindMillis) {
+  Room roomFor(Transaction transaction, String address, long head, long behindMillis) {
     if (!refuses) {
-      return true;
+      return Room.ENOUGH;
     }
     boolean isLong =
-        !isTrifle(backlog.places() + passing)
+        !backlog.isTrifle(backlog.places() + passing)
             && waitMillis(backlog.ready, backlog.places(), head) >= soonMillis;
     if (isLong) {
       longAtMillis = wallMillis.getAsLong();
     }
     if (endsTooSoon(transaction, head)) {
-      return false;
+      return Room.NONE;
     }
     AgedPlaces own = waiting.getOrDefault(address, NOTHING);
-    if (wouldExpire(head)) {
-      // Some node may be refusing nothing, so each keeps a share. Half is for light addresses
-      // alone.
-      long taken = takenAtThisHead + passing;
-      return isLight(own)
-          ? isTrifle(taken)
-          : isTrifle(2 * taken) && isGettingThrough(address, own, head);
+    boolean isLight = isLight(own);
+    if (!isLight && mustEmptySocket(behindMillis)) {
+      return Room.NONE;
     }
-    return isLight(own)
-        || (!mustEmptySocket(behindMillis) && (!isLong || isGettingThrough(address, own, head)));
+    if (!wouldExpire(head) && (isLight || !isLong || isSoon(address, own, own.ageAt(head)))) {
+      return Room.ENOUGH;
+    }
+    // An address's age may be that of other calls than this one.
+    return (isLight || isSoon(address, own, 0))
+            && askedInVain.getOrDefault(address, 0) < AcceptedRoom.SHORT_RUN
+        ? Room.IF_IT_LEADS
+        : Room.NONE;
+  }
+
+  /** For one that has {@link Room#IF_IT_LEADS}. */
+  boolean leads(Validity validity, String address) {
+    boolean leads = validity instanceof Validity.Valid valid && backlog.hasShareFor(valid, passing);
+    askedInVain.merge(address, leads ? -1 : 1, Integer::sum);
+    return leads;
   }
 
   private double waitMillis(long ageBlocks, long places, double placesPerMilli) {
@@ -115,30 +134,26 @@ public final class WaitLimit {
 
   /** For one of the network's queues. */
   private double waitMillis(AgedPlaces queue, long places, long head) {
-    return waitMillis(queue.ageAt(head), places + passing, backlog.placesPerMilli());
+    return waitMillis(backlog.ageOf(queue, head), places + passing, backlog.placesPerMilli());
   }
 
   /** A run that never pays costs one fee, and so counts only once blocks have proved to be full. */
   private boolean wouldExpire(long head) {
     AgedPlaces expiring = backlog.expiring;
-    boolean hasAged = expiring.ageAt(head) * params.slotMillis() >= soonMillis;
+    boolean hasAged = backlog.ageOf(expiring, head) * params.slotMillis() >= soonMillis;
     long places = hasAged ? expiring.total() : backlog.expiringThatPay();
-    return !isTrifle(expiring.total() + passing)
+    return !backlog.isTrifle(expiring.total() + passing)
         && waitMillis(expiring, places, head) >= lateMillis;
   }
 
   /** Its payments outrank the backlog, or it sends fewer than it is served. */
-  private boolean isGettingThrough(String address, AgedPlaces own, long head) {
+  private boolean isSoon(String address, AgedPlaces own, long ageBlocks) {
     return paces.get(address) instanceof Pace pace
-        && waitMillis(own.ageAt(head), own.total(), pace.sinceFirst(finalizedSlot)) < soonMillis;
+        && waitMillis(ageBlocks, own.total(), pace.sinceFirst(finalizedSlot)) < soonMillis;
   }
 
   private boolean isLight(AgedPlaces own) {
     return own.total() < (waiting.size() <= MOST_LIGHT_ADDRESSES ? AcceptedRoom.SHORT_RUN : 1);
-  }
-
-  private boolean isTrifle(long places) {
-    return places * TRIFLES_PER_BLOCK < params.maxTransactions();
   }
 
   /** What is sent again and again uses up its era. */
@@ -193,7 +208,6 @@ public final class WaitLimit {
         kept.known.pooled() instanceof PooledTransaction entry && !entry.isReady();
     long since = isBehindGap ? AgedPlaces.AGELESS : kept.takenAt;
     Arrival arrival = new Arrival(address, backlog.placesOf(kept.known), since);
-    takenAtThisHead += arrival.places;
     count(arrival, 1);
     return arrival;
   }
@@ -212,7 +226,7 @@ public final class WaitLimit {
 
   void enacted(Header block, List<KnownTransaction> held) {
     backlog.enacted(block, held);
-    takenAtThisHead = 0;
+    askedInVain.clear();
   }
 
   void finalized(Header block) {

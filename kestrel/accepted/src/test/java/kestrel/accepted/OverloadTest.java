@@ -13,7 +13,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Transaction;
@@ -49,7 +48,7 @@ class OverloadTest extends RecordsFixture {
   }
 
   @ParameterizedTest(name = "{0} nodes, {1} addresses")
-  @CsvSource({"1, 1", "1, 100000", "8, 8", "8, 100000"})
+  @CsvSource({"1, 1", "1, 100000", "8, 8", "8, 100000", "24, 100000"})
   void aRisingPriceLetsNothingStarve(int count, int addresses) {
     start(count);
     for (int slot = 0; slot < SLOTS; slot++) {
@@ -58,17 +57,6 @@ class OverloadTest extends RecordsFixture {
     }
     assertAllRanSoon();
     assertThat(carried).isGreaterThan(SLOTS * BLOCK * 8 / 10);
-  }
-
-  @Test
-  @KnownBug(value = "many-doors-expire-payments", failsWith = "what still waits")
-  void norDoManyNodesThatEachTakeTheirShare() {
-    start(24);
-    for (int slot = 0; slot < SLOTS / 2; slot++) {
-      chain.date = slot;
-      runSlot(2 * BLOCK, Integer.MAX_VALUE);
-    }
-    assertAllRanSoon();
   }
 
   @Test

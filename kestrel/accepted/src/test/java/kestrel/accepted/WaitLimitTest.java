@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import kestrel.crypto.KnownBug;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -206,7 +205,9 @@ class WaitLimitTest extends RecordsFixture {
     finalize(fill(BLOCK));
     finalize(fill(BLOCK));
     finalize(fill(BLOCK));
-    assertThat(floodUntilRefused()).as("beside a block's worth that is four blocks old").isZero();
+    assertThat(submit(sentBy(FLOODERS - 1, TAKEN / FLOODERS, 0), FLOOD))
+        .as("beside a block's worth that is four blocks old")
+        .isInstanceOf(SubmitResult.Busy.class);
     finalize(fill(BLOCK));
     assertThat(IntStream.range(0, 2 * BLOCK))
         .allMatch(_ -> submit(ofFlood(flooded++), FLOOD).isTaken());
@@ -224,16 +225,61 @@ class WaitLimitTest extends RecordsFixture {
     assertThat(
             IntStream.range(0, 2 * FLOODERS)
                 .takeWhile(i -> submit(ofFlood(3 * FLOODERS + i), "wallet " + i).isTaken()))
-        .hasSize(BLOCK / 16);
+        .isEmpty();
   }
 
   @Test
-  void anAddressThatIsGettingThroughKeepsAShareBesideANodeThatRefusesNothing() {
-    chain.lastBlock = 64;
+  void whatOutranksTheExpiringHasAQuarterOfABlockWhicheverNodesTookIt() {
+    floodWithWhatWouldExpire();
+    chain.date++;
+    IntStream.range(0, 100).forEach(nonce -> offer(sentBy(WALLET, nonce, 0)));
+    assertThat(takenFromManyAddresses()).isEqualTo(BLOCK / 4 - 100);
+  }
+
+  @Test
+  void aRunThatMayNeverPayKeepsOutOnlyOtherRuns() {
+    floodWithWhatWouldExpire();
+    chain.date++;
+    offer(sentBy(WALLET, 0, 0));
+    IntStream.range(1, 9).forEach(nonce -> offerHeavy(sentBy(WALLET, nonce, 0)));
+    assertThat(takenFrom(WALLET + 1, TILL)).isOne();
+  }
+
+  @Test
+  void anAddressWhosePaymentsKeepFailingToLeadIsRefusedUnreadUntilTheNextBlock() {
+    floodWithWhatWouldExpire();
+    for (int i = 0; i < AcceptedRoom.SHORT_RUN; i++) {
+      assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    }
+    chain.date++;
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(sentBy(WALLET + 1, 0, 0), TILL).isTaken()).isTrue();
+    finalize(extend());
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD).isTaken()).isTrue();
+  }
+
+  @Test
+  void aCallThatWaitsBehindAFloodDoesNotKeepOutItsAddresssPayments() {
+    submit(sentBy(WALLET + 2, 0, 0), TILL);
+    finalizeEmptyBlocks(5);
+    chain.date++;
     takenFrom(WALLET, TILL);
-    finalize(fill(BLOCK));
+    finalize(fill(Byte.MAX_VALUE));
+    floodUntilRefused();
+    chain.date++;
+    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(Byte.MAX_VALUE);
+  }
+
+  /** It comes through a node that refuses nothing. */
+  private void floodWithWhatWouldExpire() {
+    chain.lastBlock = 64;
     IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 0, 0)));
-    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(Math.ceilDiv(BLOCK, 32));
+  }
+
+  private long takenFromManyAddresses() {
+    return IntStream.range(0, BLOCK)
+        .takeWhile(i -> submit(sentBy(i % FLOODERS, 1 + i / FLOODERS, 0), "wallet " + i).isTaken())
+        .count();
   }
 
   private void offerHeavy(Transaction transaction) {
@@ -243,11 +289,21 @@ class WaitLimitTest extends RecordsFixture {
 
   @Test
   void whatNoBlockTakesKeepsNobodyOutForGood() {
-    offer(sentBy(WALLET, 0, 0));
+    IntStream.range(0, BLOCK / 16).forEach(nonce -> offer(sentBy(WALLET, nonce, 0)));
     finalizeEmptyBlocks(10);
-    assertThat(floodUntilRefused()).as("a sixteenth of a block").isEqualTo(BLOCK / 16 - 1);
+    assertThat(floodUntilRefused())
+        .as("while authors seem to be shedding load")
+        .isEqualTo(AcceptedRoom.SHORT_RUN);
     finalizeEmptyBlocks(65);
-    assertThat(floodUntilRefused()).isEqualTo(TAKEN - BLOCK / 16);
+    assertThat(floodUntilRefused()).isEqualTo(TAKEN - BLOCK / 16 - AcceptedRoom.SHORT_RUN);
+  }
+
+  @Test
+  void aPaymentThatMissesBlocksWithSpaceKeepsNobodyOut() {
+    chain.lastBlock = 64;
+    offer(sentBy(WALLET, 0, 0));
+    finalizeEmptyBlocks(20);
+    assertThat(floodUntilRefused()).isEqualTo(TAKEN - 1);
   }
 
   @Test
@@ -305,12 +361,11 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  @KnownBug(value = "flood-refuses-busy-wallets", failsWith = "taken of what outranks the flood")
   void whatLeavesAFloodMostOfEachBlockIsNotRefusedForIt() {
     chain.lastBlock = 64;
     takenFrom(WALLET, TILL);
     finalize(fill(BLOCK));
-    IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 0, 0)));
+    floodWithWhatWouldExpire();
     chain.date++;
     assertThat(takenFrom(WALLET + 1, TILL))
         .as("taken of what outranks the flood")
