@@ -17,6 +17,7 @@ const OUTBID_BLOCKS = 3 * SHORT_ERA;
 const HUGE_TIP = 10 ** 15;
 
 const NAMES = Object.keys(LIBRARIES);
+const atDefaultNode = (name: string) => `${name} at a default node`;
 const RECIPIENT = person("recipient");
 const sendersOf = (name: string) => ({ mortal: person(name), immortal: person(`${name} forever`) });
 
@@ -90,28 +91,38 @@ async function payWhileThePriceMoves(
   });
 }
 
+/** dedot gives the node's answer only as the cause. */
+const isBusy = (error: Error) => /1016|Not taken/.test(`${error} ${error.cause}`);
+
 async function payWhileOutbid(
   t: TestContext,
   node: Node,
   library: Library,
   name: string,
   lastFull: number,
+  mayRefuse: boolean,
 ) {
   const { mortal, immortal } = sendersOf(name);
-  const balance = await library.balance(mortal);
-  const [failure, waited] = await Promise.all([
-    library.pay(mortal, RECIPIENT, AMOUNT, SHORT_ERA).catch(String),
+  const balances = await Promise.all([library.balance(mortal), library.balance(immortal)]);
+  const [expiring, lasting] = await Promise.allSettled([
+    library.pay(mortal, RECIPIENT, AMOUNT, SHORT_ERA),
     library.pay(immortal, RECIPIENT, AMOUNT, NO_EXPIRY),
   ]);
-  await t.test(
-    `${name} is outbid: it waits, or hears that it expired and pays nothing`,
-    async (t) => {
-      assertWithinQuotes(t, [waited]);
-      assert.ok(Number((await node.rpc("chain_getHeader", waited.block)).number) > lastFull);
-      assert.match(String(failure), /invalid/i);
-      assert.equal(await library.balance(mortal), balance);
-    },
-  );
+  const isRefused = (error: Error) => mayRefuse && isBusy(error);
+  // A refused payment that was kept all the same would have run by the end of the flood.
+  while ((await node.rpc("tessera_status")).finalized.number <= lastFull) await sleep(POLL_MILLIS);
+  await t.test(`${name} is outbid: it waits, or hears why not and pays nothing`, async (t) => {
+    assert.ok(expiring.status === "rejected", "the short era ends in the flood");
+    if (!isRefused(expiring.reason)) assert.match(String(expiring.reason), /invalid/i);
+    assert.equal(await library.balance(mortal), balances[0]);
+    if (lasting.status === "fulfilled") {
+      assertWithinQuotes(t, [lasting.value]);
+      assert.ok(Number((await node.rpc("chain_getHeader", lasting.value.block)).number) > lastFull);
+    } else {
+      assert.ok(isRefused(lasting.reason), lasting.reason);
+      assert.equal(await library.balance(immortal), balances[1]);
+    }
+  });
 }
 
 /** What a payment's watch says, but for `InBlock`, which polkadot.js skips if finality is quick. */
@@ -131,7 +142,9 @@ async function watch(t: TestContext, node: Node, sender: Person, era: number): P
 
 test("stock wallets in a flood", { timeout: 600_000 }, async (t) => {
   const bots = Array.from({ length: BOTS }, (_, index) => person(`bot ${index}`));
-  const senders = [...NAMES, "watcher"].flatMap((name) => Object.values(sendersOf(name)));
+  const senders = [...NAMES, ...NAMES.map(atDefaultNode), "watcher"].flatMap((name) =>
+    Object.values(sendersOf(name)),
+  );
   const funded = [...bots, ...senders].map(({ id }) => account(id, 10n ** 18n));
   const outbidders = bots.splice(0, 2 * OUTBID_BLOCKS);
   // Only a node that refuses nothing takes such floods, and a payment that will expire in one.
@@ -156,7 +169,10 @@ test("stock wallets in a flood", { timeout: 600_000 }, async (t) => {
       watch(t, node, sendersOf("watcher").mortal, SHORT_ERA),
       watch(t, node, sendersOf("watcher").immortal, NO_EXPIRY),
       ...libraries.map((library, index) =>
-        payWhileOutbid(t, node, library, NAMES[index], lastFull),
+        payWhileOutbid(t, node, library, NAMES[index], lastFull, false),
+      ),
+      ...atUsual.map((library, index) =>
+        payWhileOutbid(t, usual, library, atDefaultNode(NAMES[index]), lastFull, true),
       ),
     ]);
     await t.test("a watch says whether its payment waits or has expired", () => {
