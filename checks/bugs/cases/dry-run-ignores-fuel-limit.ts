@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import { call } from "../../attacks/protocol/transactions.js";
+import type { Hex } from "../../clients/repository.js";
 import type { Case } from "../harness/case.js";
 import { Site } from "../harness/site.js";
 
 const KEY_BYTES = 14;
+const ABORTED = -32602;
 
 /** With these, each nibble of the key of zeros lies at a full branch. */
 function neighbours(): Buffer[] {
@@ -19,12 +21,12 @@ function neighbours(): Buffer[] {
 
 export const dryRunOfAnAbort: Case = {
   bug: "dry-run-ignores-fuel-limit",
-  failsWith: "the dry run was wrong",
   title: "a dry run says whether a call stays within its fuel",
-  clients: ["kestrel"],
+  clients: ["kestrel", "ordo"],
   async play(client) {
     const site = await Site.open({ slotMillis: 500 });
-    const node = site.add(client, { keys: site.keys }).start();
+    const node = site.add("kestrel", { keys: site.keys }).start();
+    const asked = client === "kestrel" ? node : site.add(client, { peers: [node] }).start();
     await node.reach(1);
     const sign = (nonce: number, what: Buffer) =>
       site.payers[0].transaction(site.genesis, nonce, what);
@@ -34,9 +36,15 @@ export const dryRunOfAnAbort: Case = {
       if (outcome !== "succeeded") throw new Error("the items were not stored");
     }
 
-    const costly = sign(2, call.put(Buffer.of(2), Buffer.alloc(KEY_BYTES)));
-    const isHopeful = (await node.ask("system_dryRun", costly))?.startsWith("0x0000") ?? false;
+    await asked.reach(await node.finalized());
+
+    const putAt = (key: Buffer) => sign(2, call.put(Buffer.of(2), key));
+    const dryRun = (it: Hex) => asked.call("state_call", ["BlockBuilder_apply_extrinsic", it]);
+    assert.equal((await dryRun(putAt(Buffer.of(1)))).result, "0x0000", "a cheap call succeeds");
+    const costly = putAt(Buffer.alloc(KEY_BYTES));
+    const answer = await dryRun(costly);
     const { outcome } = await node.ask("tessera_submitAndWait", costly);
-    assert.equal(isHopeful, outcome === "succeeded", "the dry run was wrong");
+    if (outcome === "succeeded") throw new Error("the tolls were too low");
+    assert.equal(answer.error?.code, ABORTED, "the dry run was wrong");
   },
 };
