@@ -71,6 +71,8 @@ function start(context: TestContext) {
     /** Gives how many passed. */
     flood: (count: number, address?: string) =>
       fresh(count).filter((it) => send(it, address)).length,
+    /** From the next head on, what is validated outranks all before it. */
+    raisePrice: () => void (nonces.bonus = 1),
     wait: (more: number) => void (millis += more),
     finalize: (body: string[]) => toy.finalize(nonces, body),
   };
@@ -95,14 +97,28 @@ test("a flood is refused unvalidated once it would take SOON, and blocks above F
   );
 });
 
-test("the bound follows the pace, and shrinks with each block that passes one over", async (context) => {
+test("the bound follows the pace, and shrinks with each full block that passes one over", async (context) => {
   const { flood, submit, carry } = start(context);
-  await carry(8, 1500);
+  await carry(8, 1800);
   submit("passed-over 0");
-  await carry(5, 1500);
-  assert.equal(flood(9000), 3 * 1500 - 1);
-  await carry(3, 1500);
+  await carry(5, 1800);
+  assert.equal(flood(9000), 3 * 1800 - 1);
+  await carry(3, 1800);
   assert.equal(flood(9000, "another"), 16);
+});
+
+test("blocks that had space give no age, unless they have left m/16 places for over U", async (context) => {
+  for (const [left, age] of [
+    [124, 0],
+    [125, 3],
+  ]) {
+    await context.test(`with ${left} left`, async (context) => {
+      const { flood, submit, fresh, carry } = start(context);
+      submit(...fresh(left));
+      await carry(5, 1);
+      assert.equal(flood(9000), FIRST_BOUND - age * 1024 - left);
+    });
+  }
 });
 
 test("what has waited for over 64 blocks gives the backlog no age", async (context) => {
@@ -111,13 +127,13 @@ test("what has waited for over 64 blocks gives the backlog no age", async (conte
   await carry(64, 1);
   const late = flood(9000);
   await carry(1, 1);
-  assert.deepEqual([late, flood(9000)], [16, 3.5 * 2048 - 216]);
+  assert.deepEqual([late, flood(9000)], [16, FIRST_BOUND - 216]);
 });
 
 test("a little that is passed over closes nothing", async (context) => {
   const { flood, submit, fresh, carry } = start(context);
   submit(...fresh(25));
-  await carry(20, 1);
+  await carry(20, 1800);
   assert.equal(flood(9000), 2000 / 16 - 25);
 });
 
@@ -133,27 +149,53 @@ test("heavy transactions count by their places, in the pool, in blocks and for t
   assert.equal(passed("another"), Math.ceil((3.5 * 2048) / 40) - 156);
 });
 
-test("once what expires has waited LATE, only light addresses pass, and only a little at each head", async (context) => {
-  const { send, submit, fresh, carry } = start(context);
-  const tills = () => fresh(300).filter((it) => send(it, it)).length;
+test("once what expires has waited LATE, only what outranks it passes, up to m/4 places", async (context) => {
+  const { send, submit, fresh, carry, include, raisePrice } = start(context);
+  const tills = () => fresh(600).filter((it) => send(it, it));
   submit(...fresh(200).map((it) => `${it} 0 4000`));
-  await carry(15, 1);
-  assert.equal(tills(), 300);
+  await carry(17, 1);
+  assert.equal(tills().length, 600);
   await carry(1, 1);
-  assert.equal(tills(), 2000 / 16);
+  assert.equal(tills().length, 0);
+  raisePrice();
   await carry(1, 1);
-  assert.equal(tills(), 2000 / 16);
+  submit(...fresh(100));
+  const leading = tills();
+  assert.equal(leading.length, 400, "what peers sent counts too");
+  await carry(1, 1);
+  assert.equal(tills().length, 0);
+  await include(leading);
+  assert.equal(tills().length, 400);
 });
 
-test("an address with a pace then has half of that little", async (context) => {
-  const { send, submit, fresh, flood, include, finalize } = start(context);
+test("an address leads only at its own pace, and only 16 of its others are validated for each head", async (context) => {
+  const { send, submit, fresh, flood, include, finalize, carry, raisePrice, validated } =
+    start(context);
   const own = fresh(400);
   assert.ok(own.every((it) => send(it, "shop")));
   await include(own);
   await finalize(own);
   submit(...fresh(260).map((it) => `${it} 0 4000 100`));
-  assert.deepEqual([flood(300, "newcomer"), flood(300, "shop")], [16, Math.ceil(2000 / 32) - 16]);
-  assert.equal(fresh(300).filter((it) => send(it, it)).length, 2000 / 16 - 63);
+  validated.length = 0;
+  assert.deepEqual([flood(300, "shop"), validated.length], [0, 16]);
+  raisePrice();
+  await carry(1, 1);
+  assert.deepEqual([flood(300, "newcomer"), flood(600, "shop")], [16, 500 - 16]);
+});
+
+test("an address whose own queue is old still leads beside a backlog that ranks lower", async (context) => {
+  const { send, submit, fresh, flood, include, finalize, carry, raisePrice } = start(context);
+  assert.ok(fresh(20).every((it) => send(it, "shop")));
+  await carry(8, 1);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(9000));
+  assert.equal(flood(100, "shop"), 0);
+  raisePrice();
+  await carry(1, 1);
+  assert.equal(flood(600, "shop"), 500);
 });
 
 test("one sender's heavy run does not make the expiring long, as many senders' would", (context) => {
@@ -165,14 +207,14 @@ test("one sender's heavy run does not make the expiring long, as many senders' w
   assert.equal(tills(), 0);
 });
 
-test("the whole of that run counts once it has waited SOON", async (context) => {
+test("the whole of that run counts once it has waited SOON, but only its first against a sender's next", async (context) => {
   const { send, submit, fresh, carry } = start(context);
-  const tills = () => fresh(200).filter((it) => send(it, it)).length;
+  const tills = () => fresh(300).filter((it) => send(it, it)).length;
   submit(...run("heavy", 0, 260).map((it) => `${it} 4000 100`));
-  await carry(7, 1);
-  assert.equal(tills(), 200);
+  await carry(9, 1);
+  assert.equal(tills(), 300);
   await carry(1, 1);
-  assert.equal(tills(), 2000 / 16);
+  assert.deepEqual([send("deep 1", "till"), tills()], [false, 500 - 100 - 300]);
 });
 
 test("an era must outlast the ready places twice, and LATE and 8 blocks while the node is crowded", (context) => {

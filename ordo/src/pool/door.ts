@@ -1,5 +1,5 @@
 /**
- * Refusing a client's transaction, before it is validated, if it would wait too long, or would make
+ * Refusing a client's transaction, mostly before it is validated, if it would wait too long, or would make
  * others do so (R5.1). There is one measure: how long a queue's oldest will have waited if it goes last.
  */
 
@@ -15,13 +15,14 @@ import { Paces } from "./paces.js";
 import { Queue, type Queued } from "./queue.js";
 import type { Closing, KeptEvents } from "./review.js";
 import type { Table } from "./table.js";
+import { LITTLE, TightBlocks } from "./tight.js";
 
 const SOON = { units: 3, slots: 2 };
 const LATE = { units: SOON.units, slots: SOON.slots + 8 };
 /** While it is crowded, an era must outlast `LATE` by so many blocks. */
 const SPARE_ERA_BLOCKS = 8;
-/** So much of a block is too little to make the network's queues long. */
-const LITTLE = 1 / 16;
+/** So much of a block is for what outranks an old queue, in the whole network. */
+const LEADING = 1 / 4;
 /** An address with fewer places waiting is light, while at most so many have any. */
 const [SHORT_RUN, FEW_ADDRESSES] = [16, 512];
 /** Requests that are late get this much of the time that refusing their like has taken. */
@@ -40,14 +41,15 @@ type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "
 
 export class Door {
   private readonly paces: Paces;
+  private readonly tightBlocks: TightBlocks;
   private readonly sources = new WeakMap<Kept, Queued & { address: string }>();
   /** Only the addresses that have any. */
   private readonly waiting = new Map<string, Queue>();
   private readonly refusals = new Recent<{ atMillis: number }>(REMEMBERED_ADDRESSES);
   /** When it last found the backlog long. */
   private longMillis = -Infinity;
-  /** From clients, since the head last changed. */
-  private takenPlaces = 0;
+  /** Since the head last changed: how many more of an address's were validated in vain than led. */
+  private misses = new Recent<{ count: number }>(REMEMBERED_ADDRESSES);
   /** The last to enter the pool. Their tips are read only at need. */
   private readonly latest: { transaction: Transaction; tip?: bigint }[] = [];
   private medianTip?: bigint;
@@ -56,7 +58,8 @@ export class Door {
 
   constructor(private readonly node: Host) {
     this.paces = new Paces(node);
-    node.on("head", () => (this.takenPlaces = 0));
+    this.tightBlocks = new TightBlocks(node, this.paces);
+    node.on("head", () => (this.misses = new Recent(REMEMBERED_ADDRESSES)));
     node.accepted.on("closed", (kept, closing) => this.noteClosed(kept, closing));
     node.pool.on("added", ({ transaction }) => {
       if (this.latest.push({ transaction }) > TIPS_COMPARED) this.latest.shift();
@@ -67,8 +70,9 @@ export class Door {
   /** Gives how long to wait, if it is refused. Its request has lain in a long queue for `queuedMillis`. */
   refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
     this.closeLastRequest();
-    if (this.hasTimeFor(transaction, address, queuedMillis) || this.isExempt(transaction))
-      return undefined;
+    const ruling = this.rulingOn(transaction, address, queuedMillis);
+    if (ruling === "take" || this.isExempt(transaction)) return undefined;
+    if (ruling === "ifLeading" && this.leads(transaction, address)) return undefined;
     this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
     // Those who were refused together should not return together.
     return Math.ceil(this.node.consensus.slots.U * (1 / 2 + (3 / 2) * Math.random()));
@@ -82,7 +86,6 @@ export class Door {
     queue.count(source, 1);
     this.waiting.set(address, queue);
     this.sources.set(kept, source);
-    this.takenPlaces += places;
   }
 
   /** Within the last U, so that work done ahead for its next would likely be wasted. */
@@ -92,21 +95,47 @@ export class Door {
   }
 
   /** The guide's five lines. */
-  private hasTimeFor(transaction: Transaction, address: string, queuedMillis: number): boolean {
-    const { T, U } = this.node.consensus.slots;
+  private rulingOn(transaction: Transaction, address: string, queuedMillis: number) {
+    const { consensus, told } = this.node;
+    const { T, U } = consensus.slots;
     const { isBacklogLong } = this;
     if (isBacklogLong) this.longMillis = performance.now();
-    const { isCrowded } = this;
-    const own = this.waiting.get(address);
-    const isLight = !own || (this.waiting.size <= FEW_ADDRESSES && own.places < SHORT_RUN);
-    if (this.isEraTooShort(transaction)) return false;
-    const { areExpiringLong } = this;
-    if (isLight) return !areExpiringLong || this.takenPlaces < this.littlePlaces;
-    if (areExpiringLong && this.takenPlaces >= this.littlePlaces / 2) return false;
+    if (this.isEraTooShort(transaction)) return "refuse";
+    const own = this.queueUnlessLight(address);
     // This node's own intake is then the limit, and no backlog would show it.
-    if (queuedMillis > (isCrowded ? T / 4 : U) && !this.hasTimeForLate()) return false;
-    if (!isBacklogLong && !areExpiringLong) return true;
-    return this.waitMillis(own, own.places, this.paces.ofAddress(address)) < this.millisOf(SOON);
+    const isLate = own && queuedMillis > (this.isCrowded ? T / 4 : U);
+    if (isLate && !this.hasTimeForLate()) return "refuse";
+    if (this.areExpiringLong) return "ifLeading";
+    if (!isBacklogLong || !own) return "take";
+    return this.isOwnLong(address, own, own.ageInBlocks(told.head.number)) ? "ifLeading" : "take";
+  }
+
+  private queueUnlessLight(address: string): Queue | undefined {
+    const own = this.waiting.get(address);
+    return own && (this.waiting.size > FEW_ADDRESSES || own.places >= SHORT_RUN) ? own : undefined;
+  }
+
+  private isOwnLong(address: string, { places }: Queue, ageInBlocks: number): boolean {
+    return (
+      this.waitMillis(ageInBlocks, places, this.paces.ofAddress(address)) >= this.millisOf(SOON)
+    );
+  }
+
+  /** Whether blocks would take it at once, and leave most of their places to others. */
+  private leads(transaction: Transaction, address: string): boolean {
+    const { pool, store } = this.node;
+    const own = this.queueUnlessLight(address);
+    const misses = this.misses.obtain(address, () => ({ count: 0 }));
+    if (misses.count >= SHORT_RUN || (own && this.isOwnLong(address, own, 0))) return false;
+    const answer = pool.validate(transaction);
+    const leads =
+      !("refused" in answer) &&
+      !pool.ranks[answer.nonce === answer.accountNonce ? "next" : "ready"].fill(
+        LEADING * store.params.maxTransactions,
+        answer.priority,
+      );
+    misses.count += leads ? -1 : 1;
+    return leads;
   }
 
   private get isCrowded(): boolean {
@@ -121,26 +150,28 @@ export class Door {
     return units * this.node.consensus.slots.U + slots * this.node.consensus.slots.millis;
   }
 
-  private waitMillis(queue: Queue, places: number, pace: number): number {
-    const { consensus, told } = this.node;
-    return queue.ageInBlocks(told.head.number) * consensus.slots.millis + places / pace;
+  private waitMillis(ageInBlocks: number, places: number, pace: number): number {
+    return ageInBlocks * this.node.consensus.slots.millis + places / pace;
   }
 
   private get isBacklogLong(): boolean {
     const { ready } = this.node.pool.queues;
     const places = ready.places + this.paces.unfinalizedPlaces;
     if (places < this.littlePlaces) return false;
-    return this.waitMillis(ready, places, this.paces.ofNetwork) >= this.millisOf(SOON);
+    return (
+      this.waitMillis(this.tightBlocks.ageOf(ready), places, this.paces.ofNetwork) >=
+      this.millisOf(SOON)
+    );
   }
 
   private get areExpiringLong(): boolean {
     const { queues, expiringNextPlaces } = this.node.pool;
     const { expiring } = queues;
     if (expiring.places < this.littlePlaces) return false;
-    const pace = this.paces.ofNetwork;
-    const isYoung = this.waitMillis(expiring, 0, pace) < this.millisOf(SOON);
+    const [age, pace] = [this.tightBlocks.ageOf(expiring), this.paces.ofNetwork];
+    const isYoung = this.waitMillis(age, 0, pace) < this.millisOf(SOON);
     const places = isYoung ? expiringNextPlaces : expiring.places;
-    return this.waitMillis(expiring, places, pace) >= this.millisOf(LATE);
+    return this.waitMillis(age, places, pace) >= this.millisOf(LATE);
   }
 
   private isEraTooShort(transaction: Transaction): boolean {

@@ -53,6 +53,11 @@ export class Paces {
     return places / (slots * this.node.consensus.slots.millis);
   }
 
+  /** For a block of the head's chain above F. */
+  placesIn(block: Hash): number {
+    return this.unfinalized.get(block) ?? 0;
+  }
+
   noteFinal(block: Hash, address: string, places: number): void {
     const { byAddress } = this.recent.findLast(({ header }) => header.hash === block) ?? {};
     byAddress?.set(address, (byAddress.get(address) ?? 0) + places);
@@ -75,7 +80,7 @@ export class Paces {
 
   /** Gives its places. */
   private forget(block: Hash): number {
-    const places = this.unfinalized.get(block) ?? 0;
+    const places = this.placesIn(block);
     this.unfinalized.delete(block);
     this.unfinalizedPlaces -= places;
     return places;

@@ -27,6 +27,7 @@ import {
 } from "../core/execution/priority.js";
 import { Fronts } from "./fronts.js";
 import { Queue } from "./queue.js";
+import { Ranks } from "./ranks.js";
 import { Selection } from "./selection.js";
 import { Weakest } from "./weakest.js";
 
@@ -95,6 +96,7 @@ export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
 
 export class Pool extends EventEmitter<{
   added: [Entry, isLocal: boolean];
+  moved: [];
   status: [Hash, "future" | "ready" | "dropped", Entry];
 }> {
   /** By short id, oldest first. */
@@ -105,6 +107,8 @@ export class Pool extends EventEmitter<{
   readonly queues = { ready: new Queue(), expiring: new Queue() };
   /** Of those of the expiring that were next. The rest of a run may never be paid for. */
   expiringNextPlaces = 0;
+  /** Those that are ready, and those of them that were next. */
+  readonly ranks = { ready: new Ranks(), next: new Ranks() };
   /** That of the record for this sender and nonce, pooled or not (R5). */
   leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
@@ -457,6 +461,8 @@ export class Pool extends EventEmitter<{
   private countReady(entry: Entry, change: 1 | -1): void {
     this.readyCount += change;
     this.queues.ready.count(entry, change);
+    this.ranks.ready.count(entry, change);
+    if (entry.wasNext) this.ranks.next.count(entry, change);
     if (entry.lastBlock === Infinity) return;
     this.queues.expiring.count(entry, change);
     if (entry.wasNext) this.expiringNextPlaces += change * entry.places;
@@ -575,6 +581,7 @@ export class Pool extends EventEmitter<{
     }
     for (const entry of this.reports) if (this.mayBeStale(entry)) this.reconsider(entry, "reports");
     this.recheckSome();
+    this.emit("moved");
   }
 
   /** A block may have closed a gap, or spent a balance, with a transaction never seen here. */
