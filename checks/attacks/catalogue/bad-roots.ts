@@ -24,7 +24,7 @@ export const badRoots: Attack = {
   layout: "trees",
   async run(scene: Scene) {
     const { clock, spareKey, nodes } = scene.network;
-    let theirs = { isFed: false, takes: 0 };
+    let theirs = { isRoot: false, isFed: false, takes: 0 };
     let [isHonest, swallowed] = [true, 0];
     const root = await scene.mustConnect({
       prove: spareKey,
@@ -40,6 +40,8 @@ export const badRoots: Attack = {
       await scene.mustConnect({ from: scene.address(10 + index), prove: spareKey });
     }
     const isReliedOn = () => theirs.isFed && theirs.takes > 0;
+    // The target may draw the lot to be a root itself. It is then fed with no parent (spec N17.1).
+    const hasLetGo = () => !theirs.isFed || (theirs.isRoot && theirs.takes === 0);
     const relay = (message: Buffer) => {
       if (message[0] === wire.Tag.Votes && isHonest) root.send(message);
     };
@@ -55,11 +57,11 @@ export const badRoots: Attack = {
 
       isHonest = false;
       const before = await finalized(scene);
-      const hasRecovered = async () => !theirs.isFed && (await finalized(scene)) >= before + BLOCKS;
+      const hasRecovered = async () => hasLetGo() && (await finalized(scene)) >= before + BLOCKS;
       await waitFor(PATIENCE_SLOTS * clock.slotMillis, hasRecovered);
       const blocks = (await finalized(scene)) - before;
       scene.mustHold(blocks >= BLOCKS, `finalized ${blocks} blocks in ${PATIENCE_SLOTS} slots`);
-      scene.mustHold(!theirs.isFed, "still relies on a root that passes on nothing");
+      scene.mustHold(hasLetGo(), "still relies on a root that passes on nothing");
       return `was relied on, and then swallowed ${swallowed} messages of votes while ${blocks} blocks were finalized`;
     } finally {
       clearInterval(beating);
