@@ -58,3 +58,8 @@ Three records of 162 MB took up to four minutes to upload over the lossy links, 
 **The question.** 54 validators now carry 4,000 a second with none refused. Do 600, with their hops and their 3,000 votes a second, and do the two musts still hold? `limits.toml` runs once, at `afa24df7`.
 
 **They did not, on the hosts that we got:** 1.42 s at 2,000, 2,607 of 4,000 finalized, and 3.44 s around the crash. [Where the time went](where-the-time-goes.md#the-release-afa24df7-seed-7703). The run took 290 core-hours.
+
+## After 0.3.0
+
+**The first question.** The mends since `4ade88f4` changed the door, the heartbeats and the lab's payments, which now have eras and batches, and nobody measured what that costs. One machine cannot show hops or slow hosts.
+Is the network slower for them, and where does the time go before any work on speed? `limits-tenth.toml` runs on 21 hosts, with today's nodes and then with those of `4ade88f4`, under the same lab. It also rehearses the large run.
