@@ -9,6 +9,7 @@ import type { Transaction, Witness } from "../core/codec/block.js";
 import { byteLength, EMPTY, encode, fromHex, toHex, tryDecode, u64 } from "../core/codec/scale.js";
 import { contextAfter, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Draft, Rejected, TracedCall, Valid, Verdict } from "../core/execution/execution.js";
+import { wouldAbort } from "../core/execution/dry-run.js";
 import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
 import { placesOf } from "../core/execution/places.js";
 import { authors } from "../core/execution/schedule.js";
@@ -230,6 +231,11 @@ export class Chain {
     const context = this.contexts.obtain(at.hash, () => contextAfter(this.store.genesis, at));
     const [program, state] = [this.program(at), new Overlay(this.store.state(at))];
     return { program, state, context, fuel: this.store.params.admitFuel };
+  }
+
+  /** R1 */
+  wouldAbort(at: Header, transaction: Buffer): boolean {
+    return wouldAbort(this.asking(at), transaction);
   }
 
   /** R5.1 */

@@ -11,6 +11,7 @@ import { encodedVersion } from "./version.js";
 
 /** The entries that the host drives (X1). */
 const NO_QUERY = /^Tessera_(begin|admit|dispatch|end|validate|nonce)$/;
+const DRY_RUN = "BlockBuilder_apply_extrinsic";
 /** A later version is above 14, and has no leading zero. */
 const METADATA = /^tessera_metadata(?:_v(1[5-9]|[2-9]\d|[1-9]\d{2,8}))?$/;
 /** That of the section whose name gives none. */
@@ -44,6 +45,7 @@ function answer(node: Node, name: string, data: Buffer, at: Header): Buffer | un
       return encode(option(bytes()), metadataByVersion(node, at).get(version) ?? null);
     default:
       if (NO_QUERY.test(name) || !chain.exports(at, name)) return undefined;
+      if (name === DRY_RUN && chain.wouldAbort(at, data)) return undefined;
       const { aborted, output } = chain.ask(
         at,
         name,

@@ -27,7 +27,7 @@ import { Receipts } from "./receipts.js";
 
 export const MAX_TRANSACTION_BYTES = 278_528;
 const MAX_ADMISSION_BYTES = 256;
-const MAX_DISPATCH_OUTPUT_BYTES = 4096;
+export const MAX_DISPATCH_OUTPUT_BYTES = 4096;
 
 const SUCCEEDED = 0;
 export const FAILED = 1;
@@ -107,6 +107,11 @@ export interface Setting {
 export function contextAfter(genesis: Header, parent: Header): Buffer {
   const number = (parent.number + 1) % 2 ** 32;
   return encode(Context, { genesisHash: genesis.hash, parentHash: parent.hash, number });
+}
+
+/** Nothing unless `admit` has accepted (X3). */
+export function admissionIn({ output }: Outcome) {
+  return output.length <= MAX_ADMISSION_BYTES ? tryDecode(Admission, output) : undefined;
 }
 
 export function reasonForRefusal({ aborted, output }: Outcome): string {
@@ -229,8 +234,7 @@ export class Execution {
     const input = joined([this.context, transaction]);
     const checkpoint = state.checkpoint();
     const admit = this.call("Tessera_admit", input, this.params.admitFuel);
-    const short = admit.output.length <= MAX_ADMISSION_BYTES;
-    const admission = short ? tryDecode(Admission, admit.output) : undefined;
+    const admission = admissionIn(admit);
     if (!admission || this.fuelUsed + admit.fuel + admission.limit > this.params.blockFuel) {
       state.undoTo(checkpoint);
       const which = `transaction ${this.receipts.length}`;
