@@ -1,4 +1,4 @@
-// A member poses as the only root of the trees, and passes on every vote until the target relies on
+// A member poses as the only root within reach, and passes on every vote until the target relies on
 // it. It then passes on nothing, and swallows what it is given, but goes on saying that all is well.
 // No quorum is without the target's keys. More connections prove the member's key, so that the target
 // takes itself to be central, and its honest peer stops pushing its votes for it (spec N13.1).
@@ -17,6 +17,8 @@ const BLOCKS = 6;
 const PATIENCE_SLOTS = 12;
 /** A parent must say something in each T/5, and T is a sixth of a slot. */
 const BEATS_IN_A_SLOT = 60;
+/** A node that knows of fewer may draw the lot to be a root itself, and is then fed with no parent. */
+const ENOUGH_ROOTS = 32;
 
 export const badRoots: Attack = {
   name: "bad-roots",
@@ -24,7 +26,7 @@ export const badRoots: Attack = {
   layout: "trees",
   async run(scene: Scene) {
     const { clock, spareKey, nodes } = scene.network;
-    let theirs = { isRoot: false, isFed: false, takes: 0 };
+    let theirs = { isFed: false, takes: 0 };
     let [isHonest, swallowed] = [true, 0];
     const root = await scene.mustConnect({
       prove: spareKey,
@@ -40,8 +42,6 @@ export const badRoots: Attack = {
       await scene.mustConnect({ from: scene.address(10 + index), prove: spareKey });
     }
     const isReliedOn = () => theirs.isFed && theirs.takes > 0;
-    // The target may draw the lot to be a root itself. It is then fed with no parent (spec N17.1).
-    const hasLetGo = () => !theirs.isFed || (theirs.isRoot && theirs.takes === 0);
     const relay = (message: Buffer) => {
       if (message[0] === wire.Tag.Votes && isHonest) root.send(message);
     };
@@ -49,7 +49,8 @@ export const badRoots: Attack = {
       if (node === scene.target) continue;
       await scene.mustConnect({ from: scene.address(1 + index), onMessage: relay }, node);
     }
-    const beat = () => root.send(wire.rootGiving(theirs.takes));
+    const madeUp = Array.from({ length: ENOUGH_ROOTS }, (_, i) => `${scene.address()}:${2 + i}`);
+    const beat = () => root.send(wire.rootGiving(theirs.takes, madeUp));
     const beating = setInterval(beat, clock.slotMillis / BEATS_IN_A_SLOT);
     try {
       await waitFor(TRUST_SLOTS * clock.slotMillis, isReliedOn);
@@ -57,11 +58,11 @@ export const badRoots: Attack = {
 
       isHonest = false;
       const before = await finalized(scene);
-      const hasRecovered = async () => hasLetGo() && (await finalized(scene)) >= before + BLOCKS;
+      const hasRecovered = async () => !theirs.isFed && (await finalized(scene)) >= before + BLOCKS;
       await waitFor(PATIENCE_SLOTS * clock.slotMillis, hasRecovered);
       const blocks = (await finalized(scene)) - before;
       scene.mustHold(blocks >= BLOCKS, `finalized ${blocks} blocks in ${PATIENCE_SLOTS} slots`);
-      scene.mustHold(hasLetGo(), "still relies on a root that passes on nothing");
+      scene.mustHold(!theirs.isFed, "still relies on a root that passes on nothing");
       return `was relied on, and then swallowed ${swallowed} messages of votes while ${blocks} blocks were finalized`;
     } finally {
       clearInterval(beating);

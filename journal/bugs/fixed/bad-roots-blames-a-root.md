@@ -7,8 +7,10 @@
 **Cause.** The test. In both failures Kestrel went back to the mesh two slots after the root fell silent. Three slots later it drew the lot to be a root itself, which it does with a chance of a quarter in each U, and dropped its parent.
 A root is fed with no parent (N17.1), and the attack took every `fed` for reliance on the attacker. It looks only once six blocks are final, so it missed the slots in between.
 
-**Fix.** A target that is fed passes only if it says that it is a root, and takes nothing of the attacker. The bounds, the timing and the load are the same.
+**What failed.** Letting a target pass that says that it is a root (`388d44a31`). The second reader saw that one which never gave up the attacker would then pass too, as soon as it drew the lot.
 
-**Test.** `bin/attack bad-roots`. `LeafTest#aParentThatTalksAndPassesOnNothingIsNotReliedOnThoughNoSampleCounts` holds a node that cannot be a root to the rule.
+**Fix.** The attacker lists 32 far roots, and a node that knows of so many never stands. What the attack demands, its timing and its load are the same.
+
+**Test.** `bin/attack bad-roots`.
 
 **Lesson.** The attack was restored and run a few times, and passed by luck. A test in which a node draws lots needs enough runs to see each outcome.
