@@ -63,3 +63,19 @@ Three records of 162 MB took up to four minutes to upload over the lossy links, 
 
 **The first question.** The mends since `4ade88f4` changed the door, the heartbeats and the lab's payments, which now have eras and batches, and nobody measured what that costs. One machine cannot show hops or slow hosts.
 Is the network slower for them, and where does the time go before any work on speed? `limits-tenth.toml` runs on 21 hosts, with today's nodes and then with those of `4ade88f4`, under the same lab. It also rehearses the large run.
+
+| One run each, seed 8501, 54 validators | `779628a2b` | `4ade88f4` |
+|---|---|---|
+| p99 at 1,000 and at 2,000 a second | 0.90 and 0.91 s | 0.87 and 0.93 s |
+| At 4,000: median; p99. None was refused | 0.71; 1.02 s | 0.73; 1.03 s |
+| Cores of a Kestrel and of an Ordo, at 4,000 | 1.13 and 1.67 | 1.13 and 1.68 |
+| An Ordo's import at 4,000: median; p99 | 78; 1,635 ms | 77; 1,277 ms |
+| Finalized a second in the burst; refused | 5,074; 23% | 5,030; 24% |
+| p99 around the crash | 1.56 s | 1.11 s |
+| Slow hosts, of 21 | 2 to 4 | 2 to 6 |
+| The history checker | Passed | Passed |
+
+So the mends cost nothing that these runs can show, but perhaps around the crash, where a quorum waits for the slowest host. These hosts were quick. On the two slow ones at 4,000, the last vote for a block came 23 s late.
+A Kestrel took 0.88 cores at 1,000 a second already, so most of its cost is not for payments.
+
+Two judges at once ran out of 32 GB, and one was run again. The runs took 42 core-hours.
