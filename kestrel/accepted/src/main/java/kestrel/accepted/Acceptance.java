@@ -13,6 +13,7 @@ import kestrel.txpool.KnownTransaction;
 import kestrel.txpool.PoolLimits;
 import kestrel.txpool.PooledTransaction;
 import kestrel.txpool.ProgramAnswer;
+import kestrel.txpool.SenderQueues;
 import kestrel.txpool.SubmitResult;
 import kestrel.txpool.TransactionPool;
 import kestrel.txpool.TransactionPool.Source;
@@ -67,12 +68,14 @@ final class Acceptance {
 
   private final TransactionPool pool;
   private final Records records;
+  private final WaitLimit waitLimit;
   private final AcceptedRoom room;
 
   /** Anyone can sign these for nothing, so they must keep no payment out (N15.2). */
   private final AcceptedRoom unfundedRoom;
 
-  Acceptance(TransactionPool pool, Records records, PoolLimits limits) {
+  Acceptance(TransactionPool pool, Records records, WaitLimit waitLimit, PoolLimits limits) {
+    this.waitLimit = waitLimit;
     this.records = records;
     this.pool = pool;
     this.room = new AcceptedRoom(limits);
@@ -117,6 +120,9 @@ final class Acceptance {
       SavedTransaction saved = savedAs(request, senderNonce, valid.lastBlock(), valid.priority());
       boolean isBehindGap =
           valid.nonce() > pool.queues().nextNonce(valid.sender(), valid.accountNonce());
+      if (!request.isCopy() && isTooFarAhead(request, valid, answer.weight(), isBehindGap)) {
+        return waitLimit.refusal();
+      }
       return take(
           request, saved, answer.tip(), valid.nonce() - valid.accountNonce(), isBehindGap, answer);
     }
@@ -133,6 +139,25 @@ final class Acceptance {
     return outbid != null && !request.isKeptIfOutbid()
         ? outbid
         : takeUnfundedCopy(request, saved, answer.tip());
+  }
+
+  /** Whether it would expire while its sender's earlier ones run (R5.1). */
+  private boolean isTooFarAhead(
+      Request request, Validity.Valid valid, long weight, boolean isBehindGap) {
+    SenderNonce senderNonce = new SenderNonce(valid.sender(), valid.nonce());
+    SenderQueues queues = pool.queues();
+    if (valid.lastBlock() == Validity.Valid.NO_EXPIRY
+        || queues.has(valid.sender(), valid.nonce())
+        || records.of(senderNonce) != null) {
+      return false;
+    }
+    long places = waitLimit.backlog.placesOf(request.transaction.encodedLength(), weight);
+    if (queues.hasFrom(valid.sender(), valid.nonce()) || records.awaits(senderNonce)) {
+      return !waitLimit.canRunInTime(valid.nonce() - valid.accountNonce(), places);
+    }
+    long missing = valid.nonce() - queues.nonceAfterLast(valid.sender(), valid.accountNonce());
+    return isBehindGap
+        && !waitLimit.grantsClaim(request.address, missing, places, pool.head().number());
   }
 
   /** A payment that waits for funds could otherwise never be copied again (N15.2). */

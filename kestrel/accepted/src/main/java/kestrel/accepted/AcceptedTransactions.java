@@ -52,7 +52,7 @@ public final class AcceptedTransactions {
     this.waitLimit = waitLimit;
     this.listener = listener;
     this.records = new Records(pool, waitLimit, listener);
-    this.acceptance = new Acceptance(pool, records, limits);
+    this.acceptance = new Acceptance(pool, records, waitLimit, limits);
     UsualTip usualTip = new UsualTip();
     this.busyCheck = new BusyCheck(pool, records, waitLimit, usualTip);
     pool.setFollower(new RecordUpkeep(records, waitLimit, usualTip));

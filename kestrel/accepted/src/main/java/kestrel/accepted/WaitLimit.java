@@ -33,8 +33,14 @@ public final class WaitLimit {
   /** Even with no queue, a transaction can miss the block or two that are on their way. */
   private static final int SOON_SLOTS = 2;
 
+  /** What is refused is told to come back within this. */
+  private static final int RETRY_UNITS = 2;
+
   /** From soon to late, and again from there to the end of the shortest era that is taken. */
   private static final int MARGIN_SLOTS = 8;
+
+  /** No queue has room for so many nonces, and products of it do not overflow. */
+  private static final long FAR = 1 << 24;
 
   private static final int MOST_LIGHT_ADDRESSES = 512;
   private static final int MAX_ADDRESSES = 8_192;
@@ -62,6 +68,7 @@ public final class WaitLimit {
   private final boolean refuses;
   private final long soonMillis;
   private final long lateMillis;
+  private final GapClaims claims;
   private final Map<String, AgedPlaces> waiting = new HashMap<>();
   private final Map<String, Pace> paces = new BoundedMap<>(MAX_ADDRESSES);
 
@@ -86,6 +93,7 @@ public final class WaitLimit {
     this.backlog = new NetworkBacklog(params);
     this.soonMillis = SOON_UNITS * params.unitMillis() + SOON_SLOTS * params.slotMillis();
     this.lateMillis = soonMillis + MARGIN_SLOTS * params.slotMillis();
+    this.claims = new GapClaims(RETRY_UNITS * params.unitMillis());
   }
 
   /**
@@ -97,9 +105,7 @@ public final class WaitLimit {
     if (!refuses) {
       return Room.ENOUGH;
     }
-    boolean isLong =
-        !backlog.isTrifle(backlog.places() + passing)
-            && waitMillis(backlog.ready, backlog.places(), head) >= soonMillis;
+    boolean isLong = isLongWith(0, head);
     if (isLong) {
       longAtMillis = wallMillis.getAsLong();
     }
@@ -111,11 +117,12 @@ public final class WaitLimit {
     if (!isLight && mustEmptySocket(behindMillis)) {
       return Room.NONE;
     }
-    if (!wouldExpire(head) && (isLight || !isLong || isSoon(address, own, own.ageAt(head)))) {
+    if (!wouldExpire(head)
+        && (isLight || !isLong || isSoon(address, own.total(), own.ageAt(head)))) {
       return Room.ENOUGH;
     }
     // An address's age may be that of other calls than this one.
-    return (isLight || isSoon(address, own, 0))
+    return (isLight || isSoon(address, own.total(), 0))
             && askedInVain.getOrDefault(address, 0) < AcceptedRoom.SHORT_RUN
         ? Room.IF_IT_LEADS
         : Room.NONE;
@@ -126,6 +133,44 @@ public final class WaitLimit {
     boolean leads = validity instanceof Validity.Valid valid && backlog.hasShareFor(valid, passing);
     askedInVain.merge(address, leads ? -1 : 1, Integer::sum);
     return leads;
+  }
+
+  /**
+   * For a nonce that a later one waits for. That one's claim took all before it to be as light as
+   * itself.
+   */
+  boolean canRunInTime(long depth, long places) {
+    return !refuses || (double) depth * places / backlog.placesPerMilli() < lateMillis;
+  }
+
+  /**
+   * For one that would wait behind a gap, after all of its sender's. The missing nonces will pass
+   * unasked, so there must be room for them now.
+   *
+   * @param missing unsigned
+   */
+  boolean grantsClaim(String address, long missing, long places, long head) {
+    if (!refuses) {
+      return true;
+    }
+    long nowMillis = wallMillis.getAsLong();
+    claims.forgetOld(nowMillis);
+    long claim = places * (1 + (Long.compareUnsigned(missing, FAR) < 0 ? missing : FAR));
+    long all = claim + claims.placesOf(address);
+    boolean fits =
+        all < AcceptedRoom.SHORT_RUN
+            || !isLongWith(all * claims.addressesWith(address), head)
+            || isSoon(address, waiting.getOrDefault(address, NOTHING).total() + all, 0);
+    if (fits) {
+      claims.grant(address, claim, nowMillis);
+    }
+    return fits;
+  }
+
+  private boolean isLongWith(long morePlaces, long head) {
+    long places = backlog.places() + morePlaces;
+    return !backlog.isTrifle(places + passing)
+        && waitMillis(backlog.ready, places, head) >= soonMillis;
   }
 
   private double waitMillis(long ageBlocks, long places, double placesPerMilli) {
@@ -147,9 +192,9 @@ public final class WaitLimit {
   }
 
   /** Its payments outrank the backlog, or it sends fewer than it is served. */
-  private boolean isSoon(String address, AgedPlaces own, long ageBlocks) {
+  private boolean isSoon(String address, long places, long ageBlocks) {
     return paces.get(address) instanceof Pace pace
-        && waitMillis(ageBlocks, own.total(), pace.sinceFirst(finalizedSlot)) < soonMillis;
+        && waitMillis(ageBlocks, places, pace.sinceFirst(finalizedSlot)) < soonMillis;
   }
 
   private boolean isLight(AgedPlaces own) {
@@ -186,7 +231,8 @@ public final class WaitLimit {
   SubmitResult.Busy refusal() {
     long unitMillis = params.unitMillis();
     return new SubmitResult.Busy(
-        ThreadLocalRandom.current().nextLong(Math.ceilDiv(unitMillis, 2), 2 * unitMillis + 1));
+        ThreadLocalRandom.current()
+            .nextLong(Math.ceilDiv(unitMillis, 2), RETRY_UNITS * unitMillis + 1));
   }
 
   /** Counts it by its bytes, until it is {@link #judged}. Only the program can weigh it. */

@@ -83,6 +83,40 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void aNonceIsTakenBehindAGapOnlyIfThereIsRoomForTheGap() {
+    chain.lastBlock = 64;
+    assertThat(submitPayout(WALLET, 120, TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submitPayout(WALLET, 30, TILL).isTaken()).isTrue();
+    assertThat(submitPayout(WALLET + 1, 30, TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submitPayout(WALLET + 1, 30, "another")).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(floodUntilRefused()).as("that a claim narrows only claims").isEqualTo(TAKEN);
+    assertThat(IntStream.range(0, 30)).allMatch(i -> submitPayout(WALLET, i, TILL).isTaken());
+  }
+
+  @Test
+  void aClaimEndsOnceWhatWasRefusedHasHadTimeToComeBack() {
+    chain.lastBlock = 64;
+    submitPayout(WALLET, 30, TILL);
+    wallMillis += 12_000;
+    assertThat(submitPayout(WALLET + 1, 30, TILL).isTaken()).isTrue();
+  }
+
+  @Test
+  void aLightNonceFarAheadLetsInOnlyAsManyHeavyOnesAsRunInTime() {
+    chain.lastBlock = 64;
+    assertThat(submit(sentBy(WALLET, 127, 0), TILL).isTaken()).isTrue();
+    // Thirteen blocks hold 104.
+    assertThat(IntStream.range(0, 127).takeWhile(i -> submitPayout(WALLET, i, TILL).isTaken()))
+        .hasSize(104);
+  }
+
+  /** It takes 250 places. */
+  private SubmitResult submitPayout(int sender, int nonce, String address) {
+    chain.weights.put(sentBy(sender, nonce, 0), 500_000_000L);
+    return submit(sentBy(sender, nonce, 0), address);
+  }
+
+  @Test
   void whatHasRunIsNeverRefusedAsBusyThoughTheNodeHasForgottenIt() {
     Transaction paid = sentBy(WALLET, 0, 0);
     submit(paid, FLOOD);

@@ -1,5 +1,7 @@
 package kestrel.txpool;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -80,6 +82,13 @@ public final class SenderQueues {
   public boolean hasFrom(Key sender, long nonce) {
     return queues.get(sender) instanceof SenderQueue queue
         && Long.compareUnsigned(nonce, queue.last().nonce) <= 0;
+  }
+
+  /** The one after all that it holds of this sender's, gaps or not. */
+  public long nonceAfterLast(Key sender, long accountNonce) {
+    return hasFrom(sender, accountNonce)
+        ? requireNonNull(queues.get(sender)).last().nonce + 1
+        : accountNonce;
   }
 
   int readyCount() {
