@@ -7,6 +7,7 @@ import { test, type TestContext } from "node:test";
 import type { Params } from "../src/core/codec/block.js";
 import { Slots } from "../src/core/consensus/slots.js";
 import { hashOf } from "../src/core/crypto.js";
+import type { Validation } from "../src/core/execution/validation.js";
 import type { Node } from "../src/node/node.js";
 import { Door } from "../src/pool/door.js";
 import { restored } from "../src/pool/kept.js";
@@ -34,13 +35,11 @@ function start(context: TestContext) {
   /** Gives whether the door let it pass. */
   function send(text: string, address = "flood", queuedMillis = 0): boolean {
     if (door.refusal(transaction(text), address, queuedMillis)) return false;
-    const isNew = !accepted.table.byHash.has(hashOf(transaction(text)));
-    if (!toy.accept(text, address) && isNew)
-      door.noteTaken(
-        accepted.table.byHash.get(hashOf(transaction(text)))!,
-        transaction(text),
-        address,
-      );
+    const bytes = transaction(text);
+    const refusal = (valid: Validation) => door.refusalForGap(bytes, valid, address);
+    const taken = accepted.accept(bytes, { origin: address, isOwn: true, refusal });
+    if ("why" in taken) return !taken.retryMillis;
+    if (taken.isNew) door.noteTaken(accepted.table.byHash.get(taken.hash)!, bytes, address);
     return true;
   }
   const fresh = (length: number) => Array.from({ length }, () => `s${senders++} 0`);
@@ -246,6 +245,60 @@ test("a gap can be filled below a kept transaction that is not pooled", (context
   );
   accepted.table.remove(accepted.table.record({ sender: "gap", nonce: 5 })[0]!);
   assert.ok(!send("gap 5"));
+});
+
+test("a far nonce with an era needs room for its gap, which is then taken whenever it comes", (context) => {
+  const { send, flood } = start(context);
+  const payout = (nonce: number) => send(`payer ${nonce} 0 4000 40`, "shop");
+  const nonces = (from: number, length: number) => Array.from({ length }, (_, it) => from + it);
+  assert.ok(nonces(0, 180).every(payout));
+  // That leaves 992 places.
+  assert.deepEqual([204, 203].map(payout), [false, true]);
+  assert.ok(send("lasting 9000", "shop"));
+  flood(9000);
+  assert.ok(nonces(180, 23).reverse().every(payout));
+});
+
+test("claims add up for 2U, and the addresses that have any share the room", (context) => {
+  const { send, wait } = start(context);
+  const far = (sender: string, nonce: number, address: string) =>
+    send(`${sender} ${nonce} 0 4000`, address);
+  assert.deepEqual(
+    [far("a", 5000, "one"), far("b", 3190, "one"), far("b", 3189, "one")],
+    [true, false, true],
+  );
+  assert.deepEqual([far("c", 4095, "two"), far("c", 4094, "two")], [false, true]);
+  wait(1999);
+  assert.ok(!far("d", 8000, "one"));
+  wait(1);
+  assert.ok(far("d", 8000, "one"));
+});
+
+test("beside a backlog an address may claim 15 places, or what its own pace carries", async (context) => {
+  const { send, submit, fresh, include, finalize } = start(context);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(9000));
+  assert.deepEqual(
+    [15, 14].map((it) => send(`a ${it} 0 4000`, "till")),
+    [false, true],
+  );
+  assert.deepEqual(
+    [3199, 3198].map((it) => send(`b ${it} 0 4000`, "shop")),
+    [false, true],
+  );
+});
+
+test("a light one far ahead lets no heavy one in that would wait LATE, though a rival passes", (context) => {
+  const { send } = start(context);
+  assert.ok(send("payer 1000 0 4000"));
+  assert.deepEqual(
+    [164, 163].map((it) => send(`payer ${it} 0 4000 100`)),
+    [false, true],
+  );
+  assert.ok(send("payer 1000 1 4000 100"));
 });
 
 test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", async (context) => {

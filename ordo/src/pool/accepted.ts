@@ -6,6 +6,7 @@
 import { EventEmitter } from "node:events";
 import type { Hash, Header, Key, Transaction } from "../core/codec/block.js";
 import { hashOf } from "../core/crypto.js";
+import type { Validation } from "../core/execution/validation.js";
 import type { Steps } from "../steps.js";
 import { Fates } from "./fates.js";
 import { factsOf, heirOf, nextOrder, restored, type Disk, type Kept, type Saved } from "./kept.js";
@@ -18,6 +19,11 @@ import { Table } from "./table.js";
 const MAX_OWNERS = 8;
 
 const full = (reason: string): Refusal => ({ why: "full", reason });
+export const busy = (retryMillis: number): Refusal => ({
+  why: "full",
+  reason: "the network is busy, and this would wait too long. Send it again later",
+  retryMillis,
+});
 const TOO_FAST = full("this address sends too fast");
 const NO_PEER = full("this node has no peer that could keep a copy");
 const NO_ROOM = full("this address has too many transactions that are not final");
@@ -27,7 +33,11 @@ const TOO_MANY_LASTING = full(
 );
 
 /** A client, or a peer that asks for a copy, perhaps under its name. */
-export type Source = { origin: string } & (
+export type Source = {
+  origin: string;
+  /** Asked of one that is new and valid. Gives how long to wait, if it is refused. */
+  refusal?: (valid: Validation) => number | undefined;
+} & (
   | { isOwn: true; isAlone?: boolean; owner?: undefined }
   | { isOwn: false; isAlone?: undefined; owner?: string }
 );
@@ -149,6 +159,8 @@ export class Accepted extends EventEmitter<KeptEvents> {
     const isNew = !block && !pool.entry(hash);
     if (isNew) {
       if (isAlone) return NO_PEER;
+      const retryMillis = validation && source.refusal?.(validation);
+      if (retryMillis) return busy(retryMillis);
       const refusal = validation
         ? pool.submit(transaction, isOwn, validation, hash)
         : pool.refusalAsRival(transaction, hash, name);

@@ -8,8 +8,10 @@ import type { Transaction } from "../core/codec/block.js";
 import type { Slots } from "../core/consensus/slots.js";
 import { hashOf } from "../core/crypto.js";
 import { highestFirst, leastToReplace } from "../core/execution/priority.js";
+import type { Validation } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
 import type { Core } from "../node/core.js";
+import { Grants } from "./grants.js";
 import type { Kept } from "./kept.js";
 import { Paces } from "./paces.js";
 import { Queue, type Queued } from "./queue.js";
@@ -32,6 +34,8 @@ const MAX_REQUEST_MILLIS = 1;
 const TIPS_COMPARED = 63;
 /** The median lets half of all outbid, which would bound nothing if those could be heavy. */
 const MOST_TIPPED_PLACES = 2;
+/** What was refused comes back within this time, and then counts in the queues. */
+const GRANT_UNITS = 2;
 const REMEMBERED_ADDRESSES = 4096;
 
 type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "told"> & {
@@ -42,6 +46,7 @@ type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "
 export class Door {
   private readonly paces: Paces;
   private readonly tightBlocks: TightBlocks;
+  private readonly grants = new Grants();
   private readonly sources = new WeakMap<Kept, Queued & { address: string }>();
   /** Only the addresses that have any. */
   private readonly waiting = new Map<string, Queue>();
@@ -73,6 +78,40 @@ export class Door {
     const ruling = this.rulingOn(transaction, address, queuedMillis);
     if (ruling === "take" || this.isExempt(transaction)) return undefined;
     if (ruling === "ifLeading" && this.leads(transaction, address)) return undefined;
+    return this.refuse(address);
+  }
+
+  /** The same, for a new one that has passed and is valid. Its gap must be taken too, so that needs room. */
+  refusalForGap(transaction: Transaction, valid: Validation, address: string): number | undefined {
+    const { accepted, pool } = this.node;
+    const { sender, nonce, accountNonce, lastBlock } = valid;
+    if (lastBlock === undefined || nonce === accountNonce) return undefined;
+    const missing = pool.nextMissing(sender, accountNonce);
+    const hasLater = pool.holdsFrom(valid) || accepted.table.holdsFrom(valid);
+    if (!hasLater && missing >= nonce) return undefined;
+    if (pool.rivalOf(valid) || accepted.table.record(valid).length > 0) return undefined;
+    const places = pool.placesOf(hashOf(transaction), transaction);
+    const passes = hasLater
+      ? ((nonce - accountNonce) * places) / this.paces.ofNetwork < this.millisOf(LATE)
+      : this.grant(
+          address,
+          places * (nonce - Math.max(pool.highestNonce(sender), accountNonce - 1)),
+        );
+    return passes ? undefined : this.refuse(address);
+  }
+
+  private grant(address: string, places: number): boolean {
+    const earlier = this.grants.of(address);
+    const claimed = earlier.places + places;
+    const isGranted =
+      claimed < SHORT_RUN ||
+      !this.isBacklogLong(earlier.addresses * claimed) ||
+      !this.isOwnLong(address, (this.waiting.get(address)?.places ?? 0) + claimed, 0);
+    if (isGranted) this.grants.add(address, places, GRANT_UNITS * this.node.consensus.slots.U);
+    return isGranted;
+  }
+
+  private refuse(address: string): number {
     this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
     // Those who were refused together should not return together.
     return Math.ceil(this.node.consensus.slots.U * (1 / 2 + (3 / 2) * Math.random()));
@@ -98,7 +137,7 @@ export class Door {
   private rulingOn(transaction: Transaction, address: string, queuedMillis: number) {
     const { consensus, told } = this.node;
     const { T, U } = consensus.slots;
-    const { isBacklogLong } = this;
+    const isBacklogLong = this.isBacklogLong();
     if (isBacklogLong) this.longMillis = performance.now();
     if (this.isEraTooShort(transaction)) return "refuse";
     const own = this.queueUnlessLight(address);
@@ -107,7 +146,9 @@ export class Door {
     if (isLate && !this.hasTimeForLate()) return "refuse";
     if (this.areExpiringLong) return "ifLeading";
     if (!isBacklogLong || !own) return "take";
-    return this.isOwnLong(address, own, own.ageInBlocks(told.head.number)) ? "ifLeading" : "take";
+    return this.isOwnLong(address, own.places, own.ageInBlocks(told.head.number))
+      ? "ifLeading"
+      : "take";
   }
 
   private queueUnlessLight(address: string): Queue | undefined {
@@ -115,7 +156,7 @@ export class Door {
     return own && (this.waiting.size > FEW_ADDRESSES || own.places >= SHORT_RUN) ? own : undefined;
   }
 
-  private isOwnLong(address: string, { places }: Queue, ageInBlocks: number): boolean {
+  private isOwnLong(address: string, places: number, ageInBlocks: number): boolean {
     return (
       this.waitMillis(ageInBlocks, places, this.paces.ofAddress(address)) >= this.millisOf(SOON)
     );
@@ -126,7 +167,7 @@ export class Door {
     const { pool, store } = this.node;
     const own = this.queueUnlessLight(address);
     const misses = this.misses.obtain(address, () => ({ count: 0 }));
-    if (misses.count >= SHORT_RUN || (own && this.isOwnLong(address, own, 0))) return false;
+    if (misses.count >= SHORT_RUN || (own && this.isOwnLong(address, own.places, 0))) return false;
     const answer = pool.validate(transaction);
     const leads =
       !("refused" in answer) &&
@@ -154,9 +195,9 @@ export class Door {
     return ageInBlocks * this.node.consensus.slots.millis + places / pace;
   }
 
-  private get isBacklogLong(): boolean {
+  private isBacklogLong(morePlaces = 0): boolean {
     const { ready } = this.node.pool.queues;
-    const places = ready.places + this.paces.unfinalizedPlaces;
+    const places = ready.places + this.paces.unfinalizedPlaces + morePlaces;
     if (places < this.littlePlaces) return false;
     return (
       this.waitMillis(this.tightBlocks.ageOf(ready), places, this.paces.ofNetwork) >=

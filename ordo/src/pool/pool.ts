@@ -92,7 +92,12 @@ const statusOf = ({ rank }: Entry) => (rank === NOT_READY ? "future" : "ready");
 
 type Named = Pick<Validation, "sender" | "nonce">;
 
-export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
+export type Refusal = {
+  why: "invalid" | "pooled" | "full";
+  reason: string;
+  /** Set if the network is busy (R5.1). */
+  retryMillis?: number;
+};
 
 export class Pool extends EventEmitter<{
   added: [Entry, isLocal: boolean];
@@ -225,7 +230,12 @@ export class Pool extends EventEmitter<{
 
   /** Whether it has one of that sender's with that nonce, or a later one. */
   holdsFrom({ sender, nonce }: Named): boolean {
-    return (this.accounts.get(sender)?.run.at(-1)?.nonce ?? -1) >= nonce;
+    return this.highestNonce(sender) >= nonce;
+  }
+
+  /** -1 if none of that sender's is pooled. */
+  highestNonce(sender: Key): number {
+    return this.accounts.get(sender)?.run.at(-1)?.nonce ?? -1;
   }
 
   /** R5.1, whether or not it is pooled. */
@@ -270,7 +280,7 @@ export class Pool extends EventEmitter<{
   }
 
   /** Most come in order, and then no run is searched. */
-  private rivalOf({ sender, nonce }: Named): Entry | undefined {
+  rivalOf({ sender, nonce }: Named): Entry | undefined {
     const last = this.accounts.get(sender)?.run.findLast((it) => it.nonce <= nonce);
     return last?.nonce === nonce ? last : undefined;
   }

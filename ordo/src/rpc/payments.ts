@@ -5,6 +5,8 @@ import { hasThreads } from "../core/checks.js";
 import { Transaction, type Header } from "../core/codec/block.js";
 import { toHex, tryDecode } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
+import { busy } from "../pool/accepted.js";
+import type { Refusal } from "../pool/pool.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
 import type { Presence } from "./presence.js";
@@ -22,7 +24,6 @@ const MAX_PENDING_BYTES = 2 ** 22;
 /** R5.5: a keeper may be a hidden validator, so only the log names any. */
 const RECALLING = "this node's data may be old, and it waits for its keepers' copies";
 const REPEATED = "these bytes run only once. For a second payment, sign with the next nonce";
-const BUSY = "the network is busy, and this would wait too long. Send it again later";
 const UNCONFIRMED =
   "no peer has confirmed a copy, but it may still be finalized. Send the same bytes again, " +
   "and do not sign the payment anew";
@@ -93,12 +94,17 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
   if (!transaction) throw invalid(node, "malformed", undefined, attempt);
   const { accepted, door, seeking } = node;
   const retryMillis = door?.refusal(transaction, origin, attempt.queuedMillis);
-  if (retryMillis) throw new RpcError("full", { reason: BUSY, retry_after_millis: retryMillis });
+  if (retryMillis) throw errorFor(busy(retryMillis));
   const isAlone = !seeking.isSufficient && seeking.candidates.length === 0;
-  const taken = accepted.accept(transaction, { origin, isOwn: true, isAlone });
+  const taken = accepted.accept(transaction, {
+    origin,
+    isOwn: true,
+    isAlone,
+    refusal: (valid) => door?.refusalForGap(transaction, valid, origin),
+  });
   if ("why" in taken) {
     if (taken.why === "invalid") throw invalid(node, taken.reason, transaction, attempt);
-    throw new RpcError(taken.why, taken.reason);
+    throw errorFor(taken);
   }
   const { hash, isNew } = taken;
   if (isNew) door?.noteTaken(accepted.table.byHash.get(hash)!, transaction, origin);
@@ -110,6 +116,10 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
     throw new RpcError("unconfirmed", UNCONFIRMED);
   });
   return { taken, confirmed };
+}
+
+function errorFor({ why, reason, retryMillis }: Refusal): RpcError {
+  return new RpcError(why, retryMillis ? { reason, retry_after_millis: retryMillis } : reason);
 }
 
 /** R3.1: wallets take 1010 as final, so it is not given if a block that the node lacks could matter. */
