@@ -157,7 +157,8 @@ final class Acceptance {
     }
     long missing = valid.nonce() - queues.nonceAfterLast(valid.sender(), valid.accountNonce());
     return isBehindGap
-        && !waitLimit.grantsClaim(request.address, missing, places, pool.head().number());
+        && !waitLimit.grantsClaim(
+            request.address, missing, places, valid.lastBlock(), pool.head().number());
   }
 
   /** A payment that waits for funds could otherwise never be copied again (N15.2). */

@@ -145,11 +145,12 @@ public final class WaitLimit {
 
   /**
    * For one that would wait behind a gap, after all of its sender's. The missing nonces will pass
-   * unasked, so there must be room for them now.
+   * unasked, so there must be room for them now. They were signed before it, so if its era is
+   * ending, theirs may have.
    *
    * @param missing unsigned
    */
-  boolean grantsClaim(String address, long missing, long places, long head) {
+  boolean grantsClaim(String address, long missing, long places, long lastBlock, long head) {
     if (!refuses) {
       return true;
     }
@@ -159,8 +160,9 @@ public final class WaitLimit {
     long all = claim + claims.placesOf(address);
     boolean fits =
         all < AcceptedRoom.SHORT_RUN
-            || !isLongWith(all * claims.addressesWith(address), head)
-            || isSoon(address, waiting.getOrDefault(address, NOTHING).total() + all, 0);
+            || (Long.compareUnsigned(lastBlock, head + shortestEraBlocks()) >= 0
+                && (!isLongWith(all * claims.addressesWith(address), head)
+                    || isSoon(address, waiting.getOrDefault(address, NOTHING).total() + all, 0)));
     if (fits) {
       claims.grant(address, claim, nowMillis);
     }
@@ -205,11 +207,15 @@ public final class WaitLimit {
   boolean endsTooSoon(Transaction transaction, long head) {
     long neededBlocks =
         isCrowded()
-            ? Math.ceilDiv(lateMillis, params.slotMillis()) + MARGIN_SLOTS
+            ? shortestEraBlocks()
             : 2 * ((backlog.ready.total() + passing) / Math.max(1, params.maxTransactions()));
     return neededBlocks > 0
         && TransactionEra.of(transaction) instanceof TransactionEra era
         && era.endFrom(head) - head < neededBlocks;
+  }
+
+  private long shortestEraBlocks() {
+    return Math.ceilDiv(lateMillis, params.slotMillis()) + MARGIN_SLOTS;
   }
 
   /** A clock that was set back must not prolong it by as much. */

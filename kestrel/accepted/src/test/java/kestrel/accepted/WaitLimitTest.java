@@ -94,6 +94,13 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
+  void onlyAShortGapIsWaitedBehindAtTheEndOfAnEra() {
+    chain.lastBlock = 20;
+    assertThat(submitPayout(WALLET, 1, TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(sentBy(WALLET + 1, 14, 0), TILL).isTaken()).isTrue();
+  }
+
+  @Test
   void aClaimEndsOnceWhatWasRefusedHasHadTimeToComeBack() {
     chain.lastBlock = 64;
     submitPayout(WALLET, 30, TILL);
