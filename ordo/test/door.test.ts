@@ -259,6 +259,12 @@ test("a far nonce with an era needs room for its gap, which is then taken whenev
   assert.ok(nonces(180, 23).reverse().every(payout));
 });
 
+test("a claim of 16 places or more needs an era of LATE and 8 blocks", (context) => {
+  const { send } = start(context);
+  const passes = ["a 15 0 23", "b 14 0 23", "c 15 0 24"].map((it) => send(it, it));
+  assert.deepEqual(passes, [false, true, true]);
+});
+
 test("claims add up for 2U, and the addresses that have any share the room", (context) => {
   const { send, wait } = start(context);
   const far = (sender: string, nonce: number, address: string) =>

@@ -91,22 +91,22 @@ export class Door {
     if (!hasLater && missing >= nonce) return undefined;
     if (pool.rivalOf(valid) || accepted.table.record(valid).length > 0) return undefined;
     const places = pool.placesOf(hashOf(transaction), transaction);
+    const highest = Math.max(pool.highestNonce(sender), accountNonce - 1);
     const passes = hasLater
       ? ((nonce - accountNonce) * places) / this.paces.ofNetwork < this.millisOf(LATE)
-      : this.grant(
-          address,
-          places * (nonce - Math.max(pool.highestNonce(sender), accountNonce - 1)),
-        );
+      : this.grant(address, places * (nonce - highest), lastBlock);
     return passes ? undefined : this.refuse(address);
   }
 
-  private grant(address: string, places: number): boolean {
+  private grant(address: string, places: number, lastBlock: number): boolean {
     const earlier = this.grants.of(address);
     const claimed = earlier.places + places;
-    const isGranted =
-      claimed < SHORT_RUN ||
+    const hasRoom = () =>
       !this.isBacklogLong(earlier.addresses * claimed) ||
       !this.isOwnLong(address, (this.waiting.get(address)?.places ?? 0) + claimed, 0);
+    // The missing ones were probably signed earlier, and must not expire before they come.
+    const isLasting = lastBlock - this.node.told.head.number >= this.safeEraBlocks;
+    const isGranted = claimed < SHORT_RUN || (isLasting && hasRoom());
     if (isGranted) this.grants.add(address, places, GRANT_UNITS * this.node.consensus.slots.U);
     return isGranted;
   }
@@ -215,10 +215,14 @@ export class Door {
     return this.waitMillis(age, places, pace) >= this.millisOf(LATE);
   }
 
+  private get safeEraBlocks(): number {
+    return Math.ceil(this.millisOf(LATE) / this.node.consensus.slots.millis) + SPARE_ERA_BLOCKS;
+  }
+
   private isEraTooShort(transaction: Transaction): boolean {
-    const { chain, consensus, pool, store, told } = this.node;
+    const { chain, pool, store, told } = this.node;
     const neededBlocks = this.isCrowded
-      ? Math.ceil(this.millisOf(LATE) / consensus.slots.millis) + SPARE_ERA_BLOCKS
+      ? this.safeEraBlocks
       : 2 * Math.floor(pool.queues.ready.places / store.params.maxTransactions);
     const era = neededBlocks > 0 && chain.eraOf(transaction);
     if (!era || told.head.number < era.phase) return false;
