@@ -157,6 +157,11 @@ final class NetworkBacklog {
    * @param passing places whose priority is not yet known
    */
   boolean hasShareFor(Validity.Valid valid, long passing) {
+    // What never expires ranks low, but can wait.
+    if (valid.lastBlock() == Validity.Valid.NO_EXPIRY
+        && isTrifle(ready.total() - expiring.total() + passing)) {
+      return true;
+    }
     return (valid.nonce() == valid.accountNonce() ? rankedThatPay : ranked)
         .hasFewerFrom(
             valid.priority(), Math.ceilDiv(params.maxTransactions(), SHARES_PER_BLOCK) - passing);

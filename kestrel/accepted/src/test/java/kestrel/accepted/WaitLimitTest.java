@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -275,6 +276,13 @@ class WaitLimitTest extends RecordsFixture {
     chain.date++;
     IntStream.range(0, 100).forEach(nonce -> offer(sentBy(WALLET, nonce, 0)));
     assertThat(takenFromManyAddresses()).isEqualTo(BLOCK / 4 - 100);
+  }
+
+  @Test
+  void whatNeverExpiresHasASixteenthThoughTheExpiringOutrankIt() {
+    floodWithWhatWouldExpire();
+    chain.lastBlock = Validity.Valid.NO_EXPIRY;
+    assertThat(takenFromManyAddresses()).isEqualTo(BLOCK / 16);
   }
 
   @Test
