@@ -167,6 +167,13 @@ test("once what expires has waited LATE, only what outranks it passes, up to m/4
   assert.equal(tills().length, 400);
 });
 
+test("beside those that expire, m/16 places are for those that never do, whatever their rank", (context) => {
+  const { send, submit, fresh } = start(context);
+  const tills = (era: string) => fresh(300).filter((it) => send(it + era, it)).length;
+  submit(...fresh(260).map((it) => `${it} 0 4000 100`), ...fresh(25));
+  assert.deepEqual([tills(" 0 4000"), tills("")], [0, 100]);
+});
+
 test("an address leads only at its own pace, and only 16 of its others are validated for each head", async (context) => {
   const { send, submit, fresh, flood, include, finalize, carry, raisePrice, validated } =
     start(context);
@@ -174,7 +181,7 @@ test("an address leads only at its own pace, and only 16 of its others are valid
   assert.ok(own.every((it) => send(it, "shop")));
   await include(own);
   await finalize(own);
-  submit(...fresh(260).map((it) => `${it} 0 4000 100`));
+  submit(...fresh(260).map((it) => `${it} 0 4000 100`), ...fresh(125));
   validated.length = 0;
   assert.deepEqual([flood(300, "shop"), validated.length], [0, 16]);
   raisePrice();

@@ -164,19 +164,23 @@ export class Door {
 
   /** Whether blocks would take it at once, and leave most of their places to others. */
   private leads(transaction: Transaction, address: string): boolean {
-    const { pool, store } = this.node;
+    const { pool } = this.node;
     const own = this.queueUnlessLight(address);
     const misses = this.misses.obtain(address, () => ({ count: 0 }));
     if (misses.count >= SHORT_RUN || (own && this.isOwnLong(address, own.places, 0))) return false;
     const answer = pool.validate(transaction);
-    const leads =
-      !("refused" in answer) &&
-      !pool.ranks[answer.nonce === answer.accountNonce ? "next" : "ready"].fill(
-        LEADING * store.params.maxTransactions,
-        answer.priority,
-      );
+    const leads = !("refused" in answer) && this.hasShareFor(answer);
     misses.count += leads ? -1 : 1;
     return leads;
+  }
+
+  private hasShareFor({ nonce, accountNonce, priority, lastBlock }: Validation): boolean {
+    const { queues, ranks } = this.node.pool;
+    // One that never expires ranks low, but it can wait.
+    const lastingPlaces = queues.ready.places - queues.expiring.places;
+    if (lastBlock === undefined && lastingPlaces < this.littlePlaces) return true;
+    const rivals = nonce === accountNonce ? ranks.next : ranks.ready;
+    return !rivals.fill(LEADING * this.node.store.params.maxTransactions, priority);
   }
 
   private get isCrowded(): boolean {
