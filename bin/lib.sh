@@ -11,6 +11,7 @@ readonly ROOT
 # shellcheck disable=SC2034 # bin/format reads it.
 readonly NPM_PACKAGES=(runtime ordo checks runner light)
 readonly CHECKED_LEVELDB=$ROOT/ordo/node_modules/classic-level/build/Release/checked.node
+readonly ORDO_NATIVE=$ROOT/ordo/dist/native.node
 readonly BUILDS_KEPT=8
 readonly QUIET_NPM=(--ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error)
 
@@ -150,8 +151,12 @@ leveldb_is_stale() {
   is_stale "$CHECKED_LEVELDB" "$ROOT/bin/build-leveldb"
 }
 
+native_is_stale() {
+  is_stale "$ORDO_NATIVE" "$ROOT/ordo/native" "$ROOT/bin/build-native"
+}
+
 npm_is_stale() {
-  if [[ $1 == ordo ]] && leveldb_is_stale; then
+  if [[ $1 == ordo ]] && { leveldb_is_stale || native_is_stale; }; then
     return 0
   fi
   npm_needs_install "$1" || is_stale "$(npm_stamp "$1")" "$ROOT/$1" -mindepth 1 \

@@ -1,62 +1,62 @@
-/** Other threads, and taking a signature as valid for a while, change no verdict. */
+/** Batches, and taking a signature as valid for a while, change no verdict. */
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { Chain } from "../src/chain/chain.js";
-import { Execution } from "../src/core/execution/execution.js";
+import { contextAfter, Execution } from "../src/core/execution/execution.js";
 import { ChainStore } from "../src/chain/store.js";
-import { CheckRing, PLACES } from "../src/core/check-ring.js";
-import { Check, startThreads } from "../src/core/checks.js";
+import { FULL_BATCH, quickest, type Question } from "../src/core/batches.js";
+import { Check, signedPart } from "../src/core/checks.js";
 import { sealHeader, ZERO_HASH } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
 import { SCHEMES } from "../src/core/crypto.js";
 import { Overlay } from "../src/core/sandbox/overlay.js";
 import { readConfig } from "../src/node/config.js";
 import { finish } from "../src/steps.js";
-import { member, Testnet, until } from "./testnet.js";
+import { validateTogether } from "../src/threads/together.js";
+import { member, Testnet } from "./testnet.js";
 import { signatures } from "#generators/signatures.js";
 
-startThreads(2);
-
 const message = Buffer.from("hello");
-const good = [fromHex(member(0).key), message, member(0).sign(message)] as const;
+const good = (): Question => [fromHex(member(0).key), message, member(0).sign(message)];
+const bad = (): Question => [fromHex(member(1).key), message, member(0).sign(message)];
 
-test("another thread's verdict is taken", async (context) => {
-  context.mock.method(SCHEMES, "ed25519", () => false);
-  let checks: Check[] = [];
-  await until("one was not judged here", () => {
-    if (checks.some(({ isValid }) => isValid)) return true;
-    checks = Array.from({ length: 8 }, () => new Check(...good));
-  });
+test("of a batch, libsodium checks only the forgery", (context) => {
+  const { mock } = context.mock.method(SCHEMES, "ed25519");
+  const checks = Array.from({ length: 50 }, (_, index) => new Check(index === 40 ? bad() : good()));
+  assert.deepEqual(
+    checks.map(({ isValid }) => isValid),
+    checks.map((_, index) => index !== 40),
+  );
+  assert.equal(mock.callCount(), 1);
 });
 
-test("E7's vectors have their verdicts, also when more are open than there are places", () => {
+test("E7's vectors have their verdicts, also when more are open than a batch holds", () => {
   const cases = ([...signatures()] as Record<string, any>[]).filter(({ name, request }) => {
     return name.startsWith("E7") && request.key.length === 32 && request.signature.length === 64;
   });
-  const many = Array.from({ length: PLACES + 1000 }, (_, index) => cases[index % cases.length]);
-  const checks = many.map(({ request: it }) => new Check(it.key, it.message, it.signature));
+  assert.ok(cases.length > FULL_BATCH);
+  const checks = cases.map(({ request: it }) => new Check([it.key, it.message, it.signature]));
   assert.deepEqual(
     checks.map(({ isValid }) => isValid),
-    many.map(({ expect }) => expect.valid),
+    cases.map(({ expect }) => expect.valid),
   );
 });
 
-test("a bad signature that nobody asks about costs the node's thread nothing", (context) => {
-  const { mock } = context.mock.method(SCHEMES, "ed25519");
-  for (let count = 0; count < 2 * PLACES; count++) new Check(good[0], Buffer.of(1), good[2]);
-  assert.equal(mock.callCount(), 0);
+test("a bad signature that nobody asks about costs nothing", (context) => {
+  const mocks = [context.mock.method(SCHEMES, "ed25519"), context.mock.method(quickest, "judge")];
+  for (let count = 0; count < 2 * FULL_BATCH; count++) new Check(bad());
+  assert.equal(mocks[0].mock.callCount() + mocks[1].mock.callCount(), 0);
 });
 
-test("a verdict that comes after its place was used again is not taken", () => {
-  const ring = new CheckRing();
-  ring.post(...good);
-  ring.serve(0, () => {
-    for (let count = 0; count < PLACES; count++) ring.post(...good);
-    return ring.take(0) !== 0;
-  });
-  assert.deepEqual([ring.isTaken(0), ring.isAccepted(0)], [true, false]);
+test("members' signatures count up to the first forgery", () => {
+  const [[, , signature], forger] = [good(), member(1).key];
+  const honest = Array(70).fill({ key: member(0).key, signature });
+  const signedOf = (items: typeof honest) => signedPart(items, () => message).length;
+  assert.equal(signedOf(honest), 70);
+  for (const at of [0, 40, 69])
+    assert.equal(signedOf(honest.with(at, { key: forger, signature })), at);
 });
 
 async function withForgery(context: TestContext) {
@@ -71,7 +71,7 @@ async function withForgery(context: TestContext) {
     fromHex(net.transfer(net.users[user], net.users[2], 0)),
   );
   forged[70] ^= 1;
-  return { chain: new Chain(store), parent: store.genesis, honest, forged };
+  return { chain: new Chain(store), parent: store.genesis, honest, forged, net };
 }
 
 test("a forged transaction is refused, though it was validated ahead", async (context) => {
@@ -79,6 +79,36 @@ test("a forged transaction is refused, though it was validated ahead", async (co
   for (const transaction of [honest, forged]) chain.foresee(parent, transaction);
   assert.ok("sender" in chain.validate(parent, honest));
   assert.deepEqual(chain.validate(parent, forged), { refused: "signature" });
+});
+
+test("a forgery among others is refused alone, and pays for the batch", async (context) => {
+  const { chain, parent, forged, net } = await withForgery(context);
+  const all = [1, 2, 3].map((nonce) => fromHex(net.transfer(net.users[2], net.users[0], nonce)));
+  const { params } = chain.store;
+  const asked = {
+    program: chain.program(parent),
+    state: new Overlay(chain.store.state(parent)),
+    context: contextAfter(parent, parent),
+    fuel: params.admitFuel,
+  };
+  // Only a batch takes time.
+  let millis = 0;
+  const { judge } = quickest;
+  context.mock.method(performance, "now", () => millis);
+  context.mock.method(quickest, "judge", (...both: Parameters<typeof judge>) => {
+    millis += 8;
+    judge(...both);
+  });
+  const results = validateTogether(asked, params, all.toSpliced(1, 0, forged));
+  assert.deepEqual(
+    results.map(({ answer, millis }) => ["refused" in answer && answer.refused, millis]),
+    [
+      [false, 0],
+      ["signature", 8],
+      [false, 0],
+      [false, 0],
+    ],
+  );
 });
 
 test("a block is rejected whose root is right but for a forged signature", async (context) => {

@@ -216,7 +216,7 @@ export class Chain {
     );
   }
 
-  /** For one that will soon be validated, so that other threads check its signature meanwhile. */
+  /** For one that will soon be validated, so that its signature shares a batch with others. */
   foresee(at: Header, transaction: Transaction): void {
     const assumed: Assumption[] = [];
     this.foreseen.set(transaction, {
@@ -240,7 +240,7 @@ export class Chain {
   validate(at: Header, transaction: Transaction): Answer {
     const early = this.foreseen.get(transaction);
     if (early) this.foreseen.delete(transaction);
-    const holds = early?.at === at && early.assumed.every(({ isValid }) => isValid);
+    const holds = early && early.assumed.every(({ isValid }) => isValid) && early.at === at;
     return validationIn(holds ? early.outcome : askToValidate(this.asking(at), transaction));
   }
 

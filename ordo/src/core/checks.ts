@@ -1,101 +1,72 @@
-/**
- * Ed25519 checks that other threads may do ahead of need. The node never waits for one of them: it
- * does itself whatever is not ready. They start only under load. See journal/decisions/ordo/ordo-speed.md.
- */
+/** Ed25519 checks that wait until a verdict is needed, and then share a batch. The verdicts are E7's. */
 
-import { availableParallelism } from "node:os";
-import { Worker } from "node:worker_threads";
-import { CheckRing, MAX_MESSAGE_BYTES, PLACES, type Question } from "./check-ring.js";
+import { acceptedOf, FULL_BATCH, type Question } from "./batches.js";
+import type { Key } from "./codec/block.js";
+import { fromHex } from "./codec/scale.js";
 import { SCHEMES } from "./crypto.js";
 
-const THREADS = Math.min(availableParallelism() - 1, 3);
-/** So many take a twelfth of the node's thread. A block of 2,000 with its votes needs fewer. */
-const [BUSY_CHECKS, PERIOD_MILLIS] = [6000, 4000];
 /** A bad signature wastes no more checks than this. */
 export const CHECKS_AHEAD = 32;
 
-let ring: CheckRing | undefined;
-const posted: (Check | undefined)[] = [];
-let isWakingDue = false;
-let load = { period: 0, checks: 0 };
-
-export function startThreads(count = THREADS): Worker[] {
-  const { memory: workerData } = (ring ??= new CheckRing());
-  const script = new URL("./check-thread.js", import.meta.url);
-  const threads = Array.from({ length: count }, () => new Worker(script, { workerData }));
-  for (const thread of threads) thread.unref();
-  return threads;
-}
-
-export const hasThreads = () => !!ring;
-
-function noteCheck(): void {
-  const period = Math.floor(performance.now() / PERIOD_MILLIS);
-  if (period !== load.period) load = { period, checks: 0 };
-  if (++load.checks === BUSY_CHECKS && THREADS > 0) startThreads();
-}
-
-/** For the checks that are still open when the node turns to something else. */
-function wakeForTheRest(): void {
-  if (isWakingDue) return;
-  isWakingDue = true;
-  process.nextTick(() => {
-    isWakingDue = false;
-    ring!.wakeIfWaiting();
-  });
-}
+/** This thread's latest checks, until one of them is asked for. */
+let open: Check[] = [];
 
 export class Check {
-  private verdict?: boolean;
-  /** Kept here once its place is used again. Nobody may ever ask for the verdict. */
-  private question?: Question;
-  private readonly place: number = 0;
+  private batch: Check[] | undefined;
+  private verdict: boolean | undefined;
 
-  constructor(key: Buffer, message: Buffer, signature: Buffer) {
-    if (!ring) noteCheck();
-    if (!ring || message.length > MAX_MESSAGE_BYTES) {
-      this.verdict = SCHEMES.ed25519(key, message, signature);
-      return;
+  constructor(private readonly question: Question) {
+    if (open.length === FULL_BATCH) open = [];
+    (this.batch = open).push(this);
+  }
+
+  /** Whether its batch has accepted it. Asking costs the same whether it is valid or not. */
+  get isAccepted(): boolean {
+    const { batch } = this;
+    if (batch) {
+      if (batch === open) open = [];
+      const accepted = acceptedOf(batch.map(({ question }) => question));
+      batch.forEach((check, index) => {
+        check.batch = undefined;
+        check.verdict = accepted[index] === 1 || undefined;
+      });
     }
-    this.place = ring.nextPlace;
-    posted[this.place]?.leave();
-    posted[this.place] = this;
-    ring.post(key, message, signature);
-    wakeForTheRest();
-  }
-
-  get isOpen(): boolean {
-    return this.verdict === undefined;
-  }
-
-  /** Whether asking for the verdict would cost nothing. */
-  get isReady(): boolean {
-    return !this.isOpen || (!this.question && ring!.isAccepted(this.place));
+    return this.verdict === true;
   }
 
   get isValid(): boolean {
-    if (this.question) this.verdict ??= SCHEMES.ed25519(...this.question);
-    // While another thread is at this one, there may be a later one to do.
-    for (
-      let ahead = 1;
-      ahead <= CHECKS_AHEAD && this.isOpen && ring!.isTaken(this.place);
-      ahead++
-    ) {
-      const place = (this.place + ahead) % PLACES;
-      if (ring!.take(place)) posted[place]!.settle();
-    }
-    return this.settle();
+    return this.isAccepted || (this.verdict ??= SCHEMES.ed25519(...this.question));
   }
+}
 
-  private leave(): void {
-    if (ring!.isAccepted(this.place)) this.verdict = true;
-    else if (this.isOpen) this.question = ring!.read(this.place);
-  }
+type Signed = { readonly key: Key; readonly signature: Buffer };
 
-  private settle(): boolean {
-    if (this.verdict !== undefined) return this.verdict;
-    ring!.take(this.place);
-    return (this.verdict =
-      ring!.isAccepted(this.place) || SCHEMES.ed25519(...ring!.read(this.place)));
+/** Apart from the open checks, so that no vote waits for a client's. */
+function* judged<T extends Signed>(items: T[], messageOf: (item: T) => Buffer) {
+  const questions = items.map((it): Question => [fromHex(it.key), messageOf(it), it.signature]);
+  const accepted = acceptedOf(questions);
+  for (const [index, item] of items.entries()) {
+    yield [item, accepted[index] === 1 || SCHEMES.ed25519(...questions[index])] as const;
   }
+}
+
+/** Each item, in order, with whether its key signed its message. */
+export function* checked<T extends Signed>(items: Iterable<T>, messageOf: (item: T) => Buffer) {
+  let batch: T[] = [];
+  for (const item of items) {
+    if (batch.push(item) < CHECKS_AHEAD) continue;
+    yield* judged(batch, messageOf);
+    batch = [];
+  }
+  yield* judged(batch, messageOf);
+}
+
+/** The items before the first whose signature is bad. */
+export function signedPart<T extends Signed>(items: T[], messageOf: (item: T) => Buffer): T[] {
+  const signed = [];
+  for (const [item, isSigned] of checked(items, messageOf)) {
+    if (!isSigned) break;
+    signed.push(item);
+  }
+  return signed;
 }

@@ -3,7 +3,7 @@
 import type { Key } from "../core/codec/block.js";
 import { byteLength, ensure } from "../core/codec/scale.js";
 import { heartbeatMessage, type Heartbeat } from "../core/codec/votes.js";
-import { checked } from "../core/curve/members.js";
+import { checked } from "../core/checks.js";
 import type { Node } from "../node/node.js";
 import { frame } from "./link.js";
 import type { Message } from "./messages.js";

@@ -52,7 +52,7 @@ export class UncheckedVotes {
     const { votes } = batch;
     this.thread ??= startWatched("votes", new URL("./vote-thread.js", import.meta.url)).on(
       "message",
-      (valid: number) => this.settle(valid),
+      (counts: number[]) => counts.forEach((valid) => this.settle(valid)),
     );
     this.thread.unref();
     this.waiting.push({ ...batch, retries: new Set() });

@@ -2,7 +2,7 @@
 
 import { ensure } from "../core/codec/scale.js";
 import { PROPOSAL, voteMessage, type Vote } from "../core/codec/votes.js";
-import { signedPart } from "../core/curve/members.js";
+import { signedPart } from "../core/checks.js";
 import type { Node } from "../node/node.js";
 import { waive } from "../steps.js";
 import type { DeferredVotes } from "./deferred.js";

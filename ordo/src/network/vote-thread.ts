@@ -1,9 +1,11 @@
 /** The thread that checks votes. It answers each job with how many of its first votes are valid. */
 
-import { parentPort } from "node:worker_threads";
+import { parentPort, receiveMessageOnPort } from "node:worker_threads";
+import { FULL_BATCH } from "../core/batches.js";
+import { Check } from "../core/checks.js";
 import type { Key } from "../core/codec/block.js";
+import { fromHex } from "../core/codec/scale.js";
 import { SIGNATURE_BYTES } from "../core/crypto.js";
-import { signedPart } from "../core/curve/members.js";
 import { beat } from "../watchdog.js";
 
 /** Bytes are given as Latin-1 text, since a buffer would be copied with all that it is a part of. */
@@ -15,11 +17,26 @@ export interface Job {
 
 const LENGTH = SIGNATURE_BYTES.ed25519;
 
-beat();
-parentPort!.on("message", (job: Job) => {
+function checksOf(job: Job): Check[] {
   const [message, all] = [job.message, job.signatures].map((it) => Buffer.from(it, "latin1"));
-  const votes = job.keys.map((key, place) => {
-    return { key, signature: all.subarray(LENGTH * place, LENGTH * (place + 1)) };
+  return job.keys.map((key, place) => {
+    return new Check([fromHex(key), message, all.subarray(LENGTH * place, LENGTH * (place + 1))]);
   });
-  parentPort!.postMessage(signedPart(votes, () => message).length);
+}
+
+function countValid(checks: Check[]): number {
+  const forged = checks.findIndex(({ isValid }) => !isValid);
+  return forged < 0 ? checks.length : forged;
+}
+
+beat();
+parentPort!.on("message", (first: Job) => {
+  // The jobs that wait share a batch.
+  const jobs = [checksOf(first)];
+  for (let count = first.keys.length; count < FULL_BATCH; count += jobs.at(-1)!.length) {
+    const next = receiveMessageOnPort(parentPort!);
+    if (!next) break;
+    jobs.push(checksOf(next.message));
+  }
+  parentPort!.postMessage(jobs.map(countValid));
 });

@@ -8,7 +8,6 @@ import btree from "sorted-btree";
 import type { Chain, Validation } from "../chain/chain.js";
 import { MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import { isReport } from "../core/execution/stake.js";
-import { hasThreads } from "../core/checks.js";
 import { hashesOf, shortId } from "../core/codec/block.js";
 import type { Body, Hash, Header, Key, Transaction } from "../core/codec/block.js";
 import { hashOf } from "../core/crypto.js";
@@ -240,7 +239,7 @@ export class Pool extends EventEmitter<{
 
   /** For one that will soon be validated. */
   foresee(transaction: Transaction): void {
-    if (hasThreads() && isSmall(transaction)) this.chain.foresee(this.head, transaction);
+    if (isSmall(transaction)) this.chain.foresee(this.head, transaction);
   }
 
   /** At the head. */

@@ -1,7 +1,6 @@
 /** Submitting (R5.3), and what a client asks about its nonces (R1.1, R1.2). */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { hasThreads } from "../core/checks.js";
 import { Transaction, type Header } from "../core/codec/block.js";
 import { toHex, tryDecode } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
@@ -61,7 +60,7 @@ export interface Attempt {
   readonly postponed?: Postponed;
   /** For how long its request waited for its first turn, if many others still wait. */
   queuedMillis?: number;
-  /** A parameter whose signature other threads have been given to check. */
+  /** A parameter whose signature waits in a batch. */
   foreseen?: { param: string; transaction: Transaction };
 }
 
@@ -70,8 +69,7 @@ const MAX_FORESEEN_BYTES = 2048;
 
 /** For a request that waits its turn. A wrong guess at what it asks costs only time. */
 export function foresee(node: Node, attempt: Attempt, request: Buffer): void {
-  if (!hasThreads() || request.length > MAX_FORESEEN_BYTES || !node.consensus.answersClients)
-    return;
+  if (request.length > MAX_FORESEEN_BYTES || !node.consensus.answersClients) return;
   if (node.door?.hasRefused(attempt.connection.origin)) return;
   const param = SUBMISSION.exec(request.toString())?.[1];
   const transaction = param && tryDecode(Transaction, asBytes(param));

@@ -4,14 +4,12 @@ import type { Stored } from "../chain/states.js";
 import { isSame } from "../core/bytes.js";
 import { Header, Transaction, ZERO_HASH, type Body, type Key } from "../core/codec/block.js";
 import { decode, fromHex, vec } from "../core/codec/scale.js";
-import { contextAfter, Execution, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
+import { contextAfter, Execution } from "../core/execution/execution.js";
 import type { Candidates, Draft, Rejected, Rule, Setting } from "../core/execution/execution.js";
 import type { TracedCall, Valid } from "../core/execution/execution.js";
 import { HeadStart } from "../core/execution/head-start.js";
 import { Recordings } from "../core/execution/recordings.js";
 import { programOf, readSubstitutes } from "../core/execution/substitutes.js";
-import { placesOf } from "../core/execution/places.js";
-import { askToValidate, validationIn, type Answer } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
 import type { Assumption } from "../core/sandbox/machine.js";
 import { flawIn } from "../core/sandbox/module.js";
@@ -23,6 +21,7 @@ import { Marks } from "../core/trie/marks.js";
 import { Trie, type Entries } from "../core/trie/trie.js";
 import { asBuffer, sharedClock } from "./messages.js";
 import type { Authorship, Base, Packed, StopFlag, Setup } from "./messages.js";
+import { validateTogether } from "./together.js";
 
 /** For each transaction: before any block has been timed, and at most, so that one pause shrinks no block much. */
 const [FIRST_ENDING_MILLIS, MAX_ENDING_MILLIS] = [0.05, 0.25];
@@ -75,7 +74,7 @@ export class Jobs {
   }
 
   /**
-   * X3. It runs ahead of the threads that check signatures, and again if one proves bad.
+   * X3. It takes unseen signatures for valid, checks them in batches, and runs again if one proves bad.
    * It gives nothing if it is stopped in time.
    */
   judge(
@@ -214,21 +213,9 @@ export class Jobs {
   validate(base: Base, transactions: Uint8Array) {
     const { parent, program, state } = this.stateAt(base);
     const context = contextAfter(this.genesis, parent);
-    const asked = {
-      program,
-      state: new Overlay(state),
-      context,
-      fuel: this.genesis.params!.admitFuel,
-    };
-    let lastMillis = performance.now();
-    return bodyIn(transactions).map((transaction) => {
-      const answer: Answer =
-        transaction.length > MAX_TRANSACTION_BYTES
-          ? { refused: "malformed" }
-          : validationIn(askToValidate(asked, transaction));
-      if ("sender" in answer) answer.places = placesOf(asked, this.genesis.params!, transaction);
-      return { answer, millis: -lastMillis + (lastMillis = performance.now()) };
-    });
+    const params = this.genesis.params!;
+    const asked = { program, state: new Overlay(state), context, fuel: params.admitFuel };
+    return validateTogether(asked, params, bodyIn(transactions));
   }
 
   /** The program that a block has scheduled (H4). A genesis may have anything there. */

@@ -4,6 +4,7 @@
  */
 
 import { setEnvironmentData } from "node:worker_threads";
+import { quickest } from "../../src/core/batches.js";
 import { Execution, FAILED } from "../../src/core/execution/execution.js";
 import { SCHEMES, verifiers } from "../../src/core/crypto.js";
 import { MISBEHAVIOURS } from "./misbehaviours.js";
@@ -112,7 +113,10 @@ const PLANTS: Record<string, Plant> = {
   },
   "strict-signatures": {
     about: "libsodium has the last word, so signatures that only ZIP-215 accepts are refused",
-    apply: () => verifiers.pop(),
+    apply() {
+      verifiers.pop();
+      quickest.judge = () => {};
+    },
   },
   "failed-writes-kept": {
     about: "the writes of a dispatch that fails without aborting are kept",

@@ -3,7 +3,7 @@
 import type { Hash, Header } from "../codec/block.js";
 import { byteLength } from "../codec/scale.js";
 import { PRECOMMIT, voteMessage, type Justification } from "../codec/votes.js";
-import { signedPart } from "../curve/members.js";
+import { signedPart } from "../checks.js";
 import type { Decision } from "./poll.js";
 import type { ValidatorSet } from "./set.js";
 import { REACH, REACH_BYTES, type BlockTree } from "./tree.js";

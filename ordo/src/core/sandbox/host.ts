@@ -1,5 +1,6 @@
 /** The host functions (H1 to H9). Each checks its arguments, charges, acts, and then allocates. */
 
+import type { Question } from "../batches.js";
 import { copyOf, isSame } from "../bytes.js";
 import { Check } from "../checks.js";
 import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
@@ -9,6 +10,9 @@ import { flawIn } from "./module.js";
 import { CODE, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
 import { isVerified, nameOf, noteVerified } from "./verified.js";
 import { VERSIONS } from "./versions.js";
+
+/** A message is held until its batch is judged. */
+const MAX_ASSUMED_BYTES = 256;
 
 function hash(machine: Machine, span: bigint, length: number): number {
   const input = machine.span(span);
@@ -21,14 +25,16 @@ function noting(name: Buffer, isValid: boolean): boolean {
   return isValid;
 }
 
-class Assumed {
+class Assumed extends Check {
   constructor(
     private readonly name: Buffer,
-    private readonly check: Check,
-  ) {}
+    question: Question,
+  ) {
+    super(question);
+  }
 
-  get isValid(): boolean {
-    return noting(this.name, this.check.isValid);
+  override get isValid(): boolean {
+    return noting(this.name, super.isValid);
   }
 }
 
@@ -41,13 +47,11 @@ function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: numb
     machine.charge(fuel + fuelPerByte * message.length);
     const name = nameOf(tag, signature, key, message);
     if (isVerified(name)) return 1;
-    const question = [copyOf(key), copyOf(message), copyOf(signature)] as const;
-    if (scheme !== "ed25519" || !machine.assumed) {
+    const question: Question = [copyOf(key), copyOf(message), copyOf(signature)];
+    if (scheme !== "ed25519" || !machine.assumed || message.length > MAX_ASSUMED_BYTES) {
       return Number(noting(name, SCHEMES[scheme](...question)));
     }
-    const check = new Check(...question);
-    if (!check.isOpen) return Number(noting(name, check.isValid));
-    machine.assumed.push(new Assumed(name, check));
+    machine.assumed.push(new Assumed(name, question));
     return 1;
   };
 }

@@ -1,6 +1,7 @@
 /** One instance of a program: its fuel, memory and allocator (P7, P11). */
 
 import { copyOf } from "../bytes.js";
+import type { Check } from "../checks.js";
 import { byteLength, compactLength, EMPTY, toHex, writeCompact, type Hex } from "../codec/scale.js";
 import type { Cell } from "../trie/node.js";
 import type { Controls } from "./meter.js";
@@ -19,7 +20,7 @@ export interface HostCall {
   args: Hex[];
 }
 
-export type Assumption = { readonly isValid: boolean };
+export type Assumption = Pick<Check, "isAccepted" | "isValid">;
 
 /** One use of the state. A read has what the block had written there, if anything. */
 export interface Access {
@@ -38,7 +39,7 @@ export interface Call {
   maxOutputBytes?: number;
   /** Where to note the host functions that complete. */
   trace?: HostCall[];
-  /** With this, a signature that is still being checked counts as valid, and is listed here. */
+  /** With this, a signature that has yet to be checked counts as valid, and is listed here. */
   assumed?: Assumption[];
   /** Where to note what it reads and writes, with the write tolls. */
   accesses?: Access[];

@@ -27,7 +27,7 @@ const PARTS = {
   execution: /^chain\/|^threads\/|^execution\/(?!priority)/,
   sandbox: /^sandbox\//,
   trie: /^trie\//,
-  codec: /^codec\/|^crypto|^curve\//,
+  codec: /^codec\/|^crypto|^checks/,
   pool: /^pool\/|^execution\/priority/,
   builder: /^node\/(executor|builder)|^pairing\/drafts/,
   sync: /^network\/(sync|inquiry|wants|answers|announces)/,
