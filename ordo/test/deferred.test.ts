@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
 import { PassThrough } from "node:stream";
-import { test } from "node:test";
+import { mock, test } from "node:test";
+import { quickest } from "../src/core/batches.js";
 import { ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
 import { PREVOTE, voteMessage } from "../src/core/codec/votes.js";
 import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
@@ -16,6 +17,15 @@ const ROUNDS = 40;
 const pairs = Array.from({ length: 600 }, (_, index) => member(index));
 const keys = pairs.map(({ key }) => key);
 const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);
+
+/** However quick this machine is, the node's clock shows a tenth of a millisecond more for each check. */
+let checkingMillis = 0;
+const [{ judge }, now] = [quickest, performance.now.bind(performance)];
+mock.method(performance, "now", () => now() + checkingMillis);
+quickest.judge = (questions, verdicts) => {
+  checkingMillis += verdicts.length / 10;
+  judge(questions, verdicts);
+};
 
 /** A node with one vetted peer. All that `read` gives it comes in one turn of the event loop. */
 function start() {
