@@ -1,4 +1,4 @@
-# `dry-run-ignores-fuel-limit`: a dry run says that a call succeeds, and it aborts (open)
+# `dry-run-ignores-fuel-limit`: `dry_run_call` says that a call succeeds, and it aborts (open in part)
 
 **Found by** a tester of the program, at 4ade88f4.
 
@@ -6,4 +6,6 @@
 
 **Cause.** A dry run is a query, and has the query's fuel. The program works out the call's limit, but cannot see its own fuel.
 
-**A cure to try.** Have the node serve a transaction's dry run as a block runs it: `admit`, and then `dispatch` under the limit.
+**Mended** for `system_dryRun` and `apply_extrinsic`, on every version of the program. The node first calls `admit`, and then `dispatch` under its limit, as a block does (spec R1). That doubles a dry run's work. `checks/bugs/cases/dry-run-ignores-fuel-limit.ts` tests both clients.
+
+**What is left.** `dry_run_call` has no signed transaction to admit, and nothing else tells the node a call's limit. That needs a new version of the program.

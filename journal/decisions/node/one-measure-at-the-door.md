@@ -60,8 +60,10 @@ No payment that a node said it had accepted expired or vanished. The failures ar
 
 ## Limits
 
+[One share for the network](one-share-for-the-network.md) has since replaced each node's sixteenth, and bounded gaps.
+
 - A payment that passes by its tip, or fills a gap, is not held back for the old ones. One that waits behind a gap expires if its sender does not fill that.
-- Each node keeps a sixteenth of a block, half of it for light addresses alone. So more than 16 nodes, each offered that much from many addresses, [can still starve the oldest](../../bugs/open/many-doors-expire-payments.md).
-- Under a flood from many addresses, [a busy wallet that outranks it is refused](../../bugs/open/flood-refuses-busy-wallets.md) far more than before.
+- Each node keeps a sixteenth of a block, half of it for light addresses alone. So more than 16 nodes, each offered that much from many addresses, [can still starve the oldest](../../bugs/fixed/many-doors-expire-payments.md).
+- Under a flood from many addresses, [a busy wallet that outranks it is refused](../../bugs/fixed/flood-refuses-busy-wallets.md) far more than before.
 - A flood with eras that comes through a node which refuses nothing now narrows every other node to that sixteenth, and to tips. Its sender pays for the blocks that it fills, but an old era is cheap.
 - A ready transaction that no author will take looks like one that is starved, for up to 64 blocks. It needs a genesis whose blocks are smaller than one transaction, or a rival that every author keeps and cannot run.
