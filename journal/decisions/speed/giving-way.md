@@ -15,7 +15,7 @@ Only the last was built. The reasons against the others are argued, and not meas
 | Slow authors make smaller blocks | The quick ones' blocks then grow, and slow voters import those late |
 | A lower limit for "not able" | Where all six authors are slow none is able, so words would no longer pass over the dead and the very slow. And heavy blocks would give faulty authors every slot |
 | A limit that adapts, so that half are able | All nodes see the same share, and would swing together |
-| **A laden node waits for the others' words, and gives way only to one that is able. Nobody does in every fourth slot** | Chosen: [the policy](../../../spec/policy/blocks.md#giving-way-to-a-quicker-author-b81). It needs no new message, and works beside nodes that ignore it |
+| **A laden node waits for the others' words, and gives way only to one that is able. Nobody does in every fourth slot** | Chosen: [the policy](../../../spec/policy/behind.md#giving-way-b81). It needs no new message, and works beside nodes that ignore it |
 
 ## What it gains
 
