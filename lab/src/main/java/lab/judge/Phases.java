@@ -36,6 +36,7 @@ final class Phases {
 
   private final History history;
   private final List<Timeline> timelines;
+  private final Rounds rounds;
 
   /** For each kind and key: when it was first heard to vote as high as each number. */
   private final Map<VoteKind, Map<Key, NavigableMap<Long, Long>>> reached = new HashMap<>();
@@ -43,6 +44,7 @@ final class Phases {
   Phases(History history) {
     this.history = history;
     this.timelines = BlockTimes.of(history);
+    this.rounds = new Rounds(history, timelines);
     history.votes().stream().sorted(comparingLong(History.Heard::atMillis)).forEach(this::note);
   }
 
@@ -55,6 +57,7 @@ final class Phases {
     json.set("prevote_heard_s", byShare(blocks, block -> heard(block, VoteKind.PREVOTE)));
     json.set("precommit_heard_s", byShare(blocks, block -> heard(block, VoteKind.PRECOMMIT)));
     json.set("finalized_s", bySighting(blocks, Sighting::finalized));
+    json.set("rounds", rounds.during(period));
     for (Client client : Client.values()) {
       json.set(client.toString(), ofClient(blocks, client));
     }

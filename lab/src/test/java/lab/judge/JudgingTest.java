@@ -10,10 +10,15 @@ import kestrel.conformance.Json;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Hex;
 import kestrel.crypto.Signature;
+import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.block.UnsealedHeader;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Ballot;
+import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.Vote;
+import kestrel.protocol.vote.VoteKind;
 import lab.ledger.Accounts;
 import lab.load.Spread;
 import lab.network.Client;
@@ -199,6 +204,25 @@ class JudgingTest {
   }
 
   @Test
+  void aRoundRunsFromOneQuorumOfPrecommitsToTheNextAndABlockMayQueueForIt() {
+    History history = history("");
+    Hash block = addFinalBlock(history);
+    for (String node : List.of("v-0", "v-1", "v-2")) {
+      addTimes(history, block, node, "'received': 50050, 'imported': 50100");
+    }
+    addPrecommits(history, 1, history.genesis().id(), 49_900, 50_000, 50_300, 50_400);
+    addPrecommits(history, 2, new BlockId(block, 1), 50_600, 50_700, 50_800);
+    addPrecommits(history, 3, new BlockId(block, 1), 51_000, 51_100);
+
+    JsonNode rounds = new Phases(history).during(new Period("all", 0, 60_000)).get("rounds");
+
+    assertThat(rounds.get("each").toString())
+        .isEqualTo("[{\"round\":2,\"start_s\":50.3,\"length_s\":0.5,\"blocks\":1}]");
+    assertThat(rounds.at("/queued_s/p50").doubleValue()).isEqualTo(0.2);
+    assertThat(rounds.at("/voting_s/p50").doubleValue()).isEqualTo(0.5);
+  }
+
+  @Test
   void aHostIsSlowIfItLosesItsCoresOrTakesLongerForTheSameWork() {
     History history = history("'record': {}", 4);
     addMachine(history, 0, 1_000, 0);
@@ -236,6 +260,22 @@ class JudgingTest {
         history,
         "'type': 'times', 't': 51000, 'node': '%s', 'hash': '%s', 'times': {%s}"
             .formatted(node, block, times));
+  }
+
+  private static void addPrecommits(History history, long round, BlockId target, long... times) {
+    Position position = new Position(Position.first(history.genesis().hash()).setId(), round);
+    Ballot ballot = new Ballot(position, VoteKind.PRECOMMIT, target);
+    for (int member = 0; member < times.length; member++) {
+      Vote vote =
+          new Vote(
+              ballot,
+              Accounts.validators(1, 4).keys().get(member),
+              Signature.fromBytes(new byte[Signature.BYTES]));
+      add(
+          history,
+          "'type': 'vote', 't': %d, 'vote': '%s'"
+              .formatted(times[member], Hex.encode(vote.encode())));
+    }
   }
 
   private static void addMachine(History history, int host, int probeMicros, int stolenPercent) {
