@@ -122,6 +122,16 @@ public final class Consensus extends ConsensusView implements SyncInputs {
     parts.rest.setInArrears(rests);
   }
 
+  /** Whether most of its last imports ended after half of the members had voted (B8.1). */
+  public boolean hasBeenSlow() {
+    return parts.pace.hasBeenSlow();
+  }
+
+  /** N13: a node that has stopped pooling says that its keys are not able. */
+  public void stayBehind(boolean stays) {
+    parts.pace.stayBehind(stays);
+  }
+
   /** N12: has a member key beat with this fold. Says whether there is such a key. */
   public boolean carry(Challenge fold) {
     boolean hasMember = !parts.keys.members().isEmpty();

@@ -98,7 +98,7 @@ final class ConsensusParts {
     seals = new SealRules(clock, tree, progress, votes, heartbeats, keys);
     claims =
         new ClaimRules(genesis.params(), clock, tree, progress, votes, heartbeats, keys, seals);
-    pace = new ImportPace(genesis.params(), tree, clock, this::isBacked);
+    pace = new ImportPace(genesis.params(), tree, clock, this::areOthersAhead);
     rest = new Rest(clock, claims);
     shadow = new ShadowVoter(votes);
     authoring = new BlockAuthor(genesis, tree, turns, keys, seals, heartbeats, outbox);
@@ -145,6 +145,10 @@ final class ConsensusParts {
 
   boolean isBacked(LiveBlock block) {
     return votes.hasHonestBacker(block) || finalizing.isMarkedFromAbove(block);
+  }
+
+  private boolean areOthersAhead(LiveBlock block) {
+    return block.header.number() <= decidedNumber() || votes.isBackedByHalf(block);
   }
 
   private Voter newVoter() {

@@ -200,7 +200,7 @@ public final class AdmissionQueue {
     int perBlock = Math.max(1, context.load.transactionsPerSlot());
     // For the next block, and for those that are made while more are fetched.
     int stock = Math.toIntExact((1 + context.params.slotsIn(1)) * perBlock);
-    wantsOnlyReports = context.load.level() == Load.Level.BEHIND;
+    wantsOnlyReports = context.load.level() == Load.Level.OVERDUE;
     if (wantsOnlyReports) {
       room = 0;
     } else if (isLimited || (counts && recent.stock.shallow() >= perBlock)) {

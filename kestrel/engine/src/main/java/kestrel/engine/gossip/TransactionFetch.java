@@ -25,6 +25,7 @@ import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Transactions;
 import kestrel.protocol.wire.WantTransactions;
+import kestrel.protocol.wire.Wants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,6 +184,9 @@ public final class TransactionFetch {
    * sheds load, nor is any that would send its clients' transactions unasked.
    */
   long leastPriority(Peer peer) {
+    if (context.load.behind.wantsOnlyReportsOf(peer)) {
+      return Wants.REPORT_PRIORITY;
+    }
     boolean hasGivenEnough =
         !sourceOf(peer).deferred.isEmpty() || (context.load.isShedding() && !wantsOffersOf(peer));
     return admission.leastPriority(peer, hasGivenEnough);

@@ -225,11 +225,20 @@ public final class VotePool {
       backedAtVersion = placement.version();
       for (Round round : rounds.values()) {
         for (Tally tally : round.tallies.values()) {
-          addBacked(tally, backed);
+          addBacked(tally, set.tolerated() + 1, backed);
         }
       }
     }
     return backed.contains(block);
+  }
+
+  /** The same for at least half of the members. */
+  public boolean isBackedByHalf(LiveBlock block) {
+    Set<LiveBlock> found = new HashSet<>();
+    for (Round round : rounds.values()) {
+      round.tallies.values().forEach(tally -> addBacked(tally, Math.ceilDiv(set.size(), 2), found));
+    }
+    return found.contains(block);
   }
 
   public SavedRounds save(long lastRound) {
@@ -368,7 +377,7 @@ public final class VotePool {
   }
 
   /** Hands each block's backers down to its parent, from the highest block to F. */
-  private void addBacked(Tally tally, Set<LiveBlock> found) {
+  private void addBacked(Tally tally, int least, Set<LiveBlock> found) {
     NavigableMap<LiveBlock, BitSet> backers = new TreeMap<>(LiveBlock.BEST_FIRST);
     for (TargetVotes target : hasHonestVoter(tally) ? tally.targets() : List.<TargetVotes>of()) {
       if (tree.live(target.ballot().target()) instanceof LiveBlock named) {
@@ -377,7 +386,7 @@ public final class VotePool {
     }
     while (backers.pollFirstEntry() instanceof Map.Entry<LiveBlock, BitSet> highest) {
       LiveBlock block = highest.getKey();
-      if (highest.getValue().cardinality() > set.tolerated()) {
+      if (highest.getValue().cardinality() >= least) {
         found.add(block);
       }
       if (!block.isFinalized()) {

@@ -28,7 +28,7 @@ public final class Load {
     OVERLOADED(4, 4),
     SWAMPED(4, 5),
     /** An import is overdue, or events queue for T/2. While that lasts, only reports are wanted. */
-    BEHIND(4, 5);
+    OVERDUE(4, 5);
 
     /**
      * Blocks that the node builds, and its stock of transactions, are so many times smaller. A
@@ -52,6 +52,7 @@ public final class Load {
 
   private record Import(Header header, long sinceMillis) {}
 
+  public final Behind behind;
   private final PeerContext context;
   private final Timer timer;
   private final BlockLimit blockLimit;
@@ -83,15 +84,16 @@ public final class Load {
 
   Load(PeerContext context) {
     this.context = context;
+    this.behind = new Behind(context);
     this.timer = context.newTimer();
     this.blockLimit = new BlockLimit(context.params);
   }
 
   public Level level() {
-    boolean isBehind =
+    boolean isOverdue =
         queueMillis >= context.params.gossipMillis() / 2
             || (isImporting() && isOverdue(imports.getFirst()));
-    return isBehind ? Level.BEHIND : judged;
+    return isOverdue ? Level.OVERDUE : judged;
   }
 
   public boolean isShedding() {
@@ -100,7 +102,7 @@ public final class Load {
 
   /** Whether to pool only what the next blocks can take. That begins before blocks shrink. */
   public boolean limitsIntake() {
-    return isShedding() || wasWorkSlow();
+    return isShedding() || wasWorkSlow() || behind.isShedding();
   }
 
   /** How many transactions a slot the node allows for. */
@@ -140,11 +142,13 @@ public final class Load {
       largeMillis = context.now();
     }
     blockLimit.stored(block);
+    behind.stored(block);
     noteUse(block.hash(), block.body().size(), context.params.maxTransactions());
     noteUse(block.hash(), block.body().encodedLength(), context.params.maxBodyBytes());
   }
 
   public void executed(Hash block, long fuel) {
+    behind.executed(block);
     noteUse(block, fuel, context.params.blockFuel());
   }
 
@@ -189,6 +193,7 @@ public final class Load {
    * Judges once in each U, shortly before a slot's end, so that the next author has the verdict.
    */
   public void advance() {
+    behind.advance();
     if (isImporting()) {
       noteDelay(context.now() - imports.getFirst().sinceMillis);
     }

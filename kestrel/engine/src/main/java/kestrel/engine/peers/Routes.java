@@ -90,8 +90,10 @@ public final class Routes {
               context.relaysUntilMillis, context.now() + context.units(PeerContext.RETRY_UNITS));
     }
     List<Peer> asked = whomToAsk(distance, isAsked);
+    // Those that ask a member that is behind then turn to a quicker one, if they have any.
+    int given = distance == 0 && context.load.behind.isShedding() ? 1 : distance;
     for (Peer peer : context.peers()) {
-      Route route = new Route(distance, !isOut && (isStuck || asked.contains(peer)));
+      Route route = new Route(given, !isOut && (isStuck || asked.contains(peer)));
       if (!route.equals(sent.put(peer, route))) {
         context.send(peer, route);
       }

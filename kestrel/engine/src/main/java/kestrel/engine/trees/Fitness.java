@@ -44,7 +44,9 @@ final class Fitness {
     long periodMicros = 1000 * context.params.gossipMillis();
     long tooLongMicros = periodMicros / (context.load.isChainBusy() ? 10 : 25);
     boolean isStrained =
-        context.load.level() == Load.Level.BEHIND || context.load.waitMicros() >= tooLongMicros;
+        context.load.level() == Load.Level.OVERDUE
+            || context.load.behind.isShedding()
+            || context.load.waitMicros() >= tooLongMicros;
     strainedUnits = isStrained ? Math.min(STRAINED_UNITS, strainedUnits + 1) : 0;
     soundUnits =
         isAble && !isStrained && !context.load.isShedding()

@@ -3,7 +3,6 @@ package kestrel.engine.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import kestrel.crypto.KnownBug;
 import kestrel.engine.api.Effect;
 import kestrel.protocol.block.Header;
 import kestrel.protocol.vote.Word;
@@ -51,12 +50,12 @@ class WordsTest {
 
   @Test
   void aNodeThatImportsAfterTheOthersHaveVotedStepsAsideUntilItIsQuickAgain() {
-    importSlowly(2, 1, 2);
+    importSlowly(4, 1, 2);
     assertThat(nextWord()).containsExactly(true);
     importSlowly(1, 1, 2);
     assertThat(nextWord()).containsExactly(false);
 
-    for (int i = 0; i < 6; i++) {
+    for (int i = 0; i < 4; i++) {
       story.finalizeBy(story.nextBlock(), 1, 2, 3);
     }
     assertThat(nextWord()).containsExactly(true);
@@ -64,9 +63,8 @@ class WordsTest {
 
   /** Or a member that is down, and says nothing, would have the first turn of every slot. */
   @Test
-  @KnownBug(value = "slow-members-wait-for-a-dead-one", failsWith = "its word after a pause")
   void orUntilNoBlockHasComeForTwoUnits() {
-    importSlowly(3, 1, 2);
+    importSlowly(5, 1, 2);
     assertThat(nextWord()).containsExactly(false);
 
     story.at(story.now + 2 * Story.SLOT);
@@ -76,7 +74,7 @@ class WordsTest {
 
   @Test
   void butNotWhenBlocksAreAsHeavyForAllTheHonest() {
-    importSlowly(4, 1);
+    importSlowly(6, 1);
     assertThat(nextWord()).containsExactly(true);
   }
 
