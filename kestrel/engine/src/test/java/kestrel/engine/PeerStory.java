@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kestrel.crypto.Hash;
@@ -48,13 +49,14 @@ import org.jspecify.annotations.Nullable;
 /** One engine that follows votes, whose peers are played by the test. */
 public final class PeerStory {
   public static final long SLOT_MILLIS = 6000;
+  private static final ChainParams FAST =
+      ChainParams.preset(0, 400).with(new ChainParams.Timings(500, 400, 1000));
 
-  public final List<SigningKey> members =
-      IntStream.range(0, 4).mapToObj(i -> SigningKey.fromSeed(bytes(i))).toList();
-  final ValidatorSet set = new ValidatorSet(members.stream().map(SigningKey::key).toList());
-  public final Header genesis = Header.genesis(ChainParams.preset(0, SLOT_MILLIS), set, Hash.ZERO);
-  public final Position firstRound = Position.first(genesis.hash());
-  public final Status atGenesis = new Status(genesis.id(), genesis.id(), firstRound);
+  public final List<SigningKey> members;
+  final ValidatorSet set;
+  public final Header genesis;
+  public final Position firstRound;
+  public final Status atGenesis;
   public final Engine engine;
 
   /** What the peers that greet it from now on call themselves. */
@@ -75,12 +77,53 @@ public final class PeerStory {
   }
 
   PeerStory(NetworkSettings settings) {
+    this(ChainParams.preset(0, SLOT_MILLIS), 4, genesis -> keyless(genesis, settings));
+  }
+
+  /** With slots of 400 ms. It proves the first member's key, which is all that gossip knows of. */
+  static PeerStory fastMember(int members, String client) {
+    return new PeerStory(
+        FAST,
+        members,
+        genesis -> {
+          SigningKey own = SigningKey.fromSeed(bytes(0));
+          List<Hello.Proof> proofs = List.of(proofOf(own, genesis));
+          Address address = new Address("self", 1);
+          return keyless(
+              genesis,
+              new NetworkSettings(
+                  identity(100), client, address, proofs, List.of(), 16, 2, true, true));
+        });
+  }
+
+  static PeerStory fastFullNode() {
+    return new PeerStory(FAST, 4, genesis -> keyless(genesis, settings(8, List.of())));
+  }
+
+  private static Engine keyless(Header genesis, NetworkSettings settings) {
     StartState start = StartState.atGenesis(genesis, List.of(), Map.of(), 0);
-    engine = new Engine(start, settings, new SplittableRandom(1));
+    return new Engine(start, settings, new SplittableRandom(1));
+  }
+
+  private static Hello.Proof proofOf(SigningKey own, Header genesis) {
+    return new Hello.Proof(own.key(), own.sign(Hello.Proof.message(genesis.hash(), identity(100))));
+  }
+
+  private PeerStory(ChainParams params, int count, Function<Header, Engine> start) {
+    members = IntStream.range(0, count).mapToObj(i -> SigningKey.fromSeed(bytes(i))).toList();
+    set = new ValidatorSet(members.stream().map(SigningKey::key).toList());
+    genesis = Header.genesis(params, set, Hash.ZERO);
+    firstRound = Position.first(genesis.hash());
+    atGenesis = new Status(genesis.id(), genesis.id(), firstRound);
+    engine = start.apply(genesis);
   }
 
   /** It has restarted with a member's key, and a trusted log. */
   PeerStory(SigningKey own) {
+    this(ChainParams.preset(0, SLOT_MILLIS), 4, genesis -> restarted(genesis, own));
+  }
+
+  private static Engine restarted(Header genesis, SigningKey own) {
     StartState start =
         new StartState(
             genesis,
@@ -92,12 +135,11 @@ public final class PeerStory {
             0,
             new Challenge(1, 1),
             false);
-    Hello.Proof proof =
-        new Hello.Proof(own.key(), own.sign(Hello.Proof.message(genesis.hash(), identity(100))));
+    Hello.Proof proof = proofOf(own, genesis);
     NetworkSettings settings =
         new NetworkSettings(
             identity(100), "test", null, List.of(proof), List.of(), 16, 2, true, true);
-    engine = new Engine(start, settings, new SplittableRandom(1));
+    return new Engine(start, settings, new SplittableRandom(1));
   }
 
   public static NetworkSettings settings(int maxPeers, List<Address> bootNodes) {
@@ -294,7 +336,10 @@ public final class PeerStory {
   }
 
   Votes votes(VoteKind kind, Position position, int... voters) {
-    Ballot ballot = new Ballot(position, kind, genesis.id());
+    return votes(new Ballot(position, kind, genesis.id()), voters);
+  }
+
+  Votes votes(Ballot ballot, int... voters) {
     BitSet included = new BitSet();
     Arrays.stream(voters).forEach(included::set);
     List<Signature> signatures =
