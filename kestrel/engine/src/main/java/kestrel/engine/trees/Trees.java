@@ -146,7 +146,7 @@ public final class Trees {
       mayStandMillis = context.now() + context.units(CHILDLESS_UNITS);
     } else if (fitness.hasTimeToSpare()
         && context.now() >= mayStandMillis
-        && roots.areTooFew(context.place.role() == Role.HUB)) {
+        && roots.areTooFew(context.place.role() == Role.HUB && parents.first() != null)) {
       isRoot = true;
       rootSinceMillis = context.now();
       hadChildMillis = context.now();
@@ -243,12 +243,12 @@ public final class Trees {
     if (parents.first() instanceof Peer first && first.tree.role == Role.ROOT) {
       return Role.HUB;
     }
-    // Its children need not look elsewhere while its second root is asked for the first's share.
-    boolean isChanging =
+    // One root carries its children's votes, and it can take their payments from the mesh.
+    boolean goesOn =
         context.place.role() == Role.HUB
-            && !parents.all().isEmpty()
-            && !parents.lacks(Portion.ALL, true);
-    return isChanging ? Role.HUB : Role.LEAF;
+            && parents.all().stream().anyMatch(parent -> parent.tree.role == Role.ROOT)
+            && (!children.all().isEmpty() || !parents.lacks(Portion.ALL, true));
+    return goesOn ? Role.HUB : Role.LEAF;
   }
 
   private boolean mayBeFed() {
