@@ -393,7 +393,11 @@ public final class MessageRouter {
 
   private void receive(Peer peer, Wants theirs) {
     Wants before = peer.wants;
+    boolean wasShortOfTime = peer.isShortOfTime();
     peer.wants = theirs;
+    if (peer.isShortOfTime() != wasShortOfTime) {
+      wants.reconsider();
+    }
     if (!theirs.members().equals(before.members())) {
       votes.sendSoon();
     }

@@ -120,6 +120,34 @@ class LeafTest {
   }
 
   @Test
+  void backInTheMeshItWantsVotesFromThePeerWhoseOwnPrevoteCameFirst() {
+    PeerId voter = story.member(1);
+    List<PeerId> showy = IntStream.range(0, 4).mapToObj(_ -> story.member(2)).toList();
+    PeerId prompt = story.member(3);
+    PeerId parent = beFed(voter);
+    Position second = new Position(story.firstRound.setId(), 2);
+    story.hear(prompt, story.prevotesAt(second, 3));
+    showy.forEach(peer -> story.hear(peer, story.prevotesAt(second, 0, 1)));
+
+    story.hear(parent, hub(Portion.NOTHING));
+    story.pass(100);
+
+    assertThat(wantedOf(prompt).members().within(4).cardinality()).isEqualTo(4);
+  }
+
+  @Test
+  void itAsksNothingOfAHubThatIsShortOfTime() {
+    PeerId hub = story.peer(CLIENT, PeerStory.identity(1), null, story.members.get(0));
+    answerPing(hub, 1);
+    story.hear(hub, new Wants(true, true, Wants.REPORT_PRIORITY, MemberMask.EVERYBODY));
+
+    story.hear(hub, hub(Portion.NOTHING));
+    story.pass(100);
+
+    assertThat(toldTo(hub).takes()).isEqualTo(Portion.NOTHING);
+  }
+
+  @Test
   void aRoundThatStandsStillBringsTheMeshBackThoughTheParentTalks() {
     PeerId other = other(1);
     PeerId parent = beFed(story.member(1));

@@ -156,6 +156,21 @@ class WantsTest {
   }
 
   @Test
+  void votesAreNotWantedFromPeersThatAreShortOfTimeWhileThereAreOthers() {
+    List<PeerId> peers = Stream.generate(story::greetedPeer).limit(12).toList();
+    story.pass(1000);
+    Predicate<PeerId> supplies = peer -> !lastWants(peer).members().within(4).isEmpty();
+    List<PeerId> laden = peers.stream().filter(supplies).toList();
+
+    laden.forEach(peer ->
+        story.hear(peer, new Wants(true, true, Wants.REPORT_PRIORITY, MemberMask.EVERYBODY)));
+    story.pass(100);
+
+    assertThat(laden).isNotEmpty().noneMatch(supplies);
+    assertThat(peers).anyMatch(supplies);
+  }
+
+  @Test
   void suppliersThatSatOutARoundAreReplacedBeforeTheNext() {
     List<PeerId> peers =
         Stream.concat(Stream.of(alice, bob), Stream.generate(story::greetedPeer).limit(12))

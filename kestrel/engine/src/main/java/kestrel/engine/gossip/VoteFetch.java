@@ -169,6 +169,9 @@ public final class VoteFetch {
     }
     // One member can make anyone first in any number of far rounds.
     boolean earnsMerit = isNear(ballot.position().round(), consensus.position());
+    if (ballot.position().equals(consensus.position())) {
+      sources.sent(peer, ballot, included);
+    }
     BitSet shownBefore = search.shownBy.computeIfAbsent(peer, _ -> new BitSet());
     have.andNot(shownBefore);
     shownBefore.or(have);

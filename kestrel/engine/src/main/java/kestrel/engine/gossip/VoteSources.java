@@ -7,13 +7,17 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import kestrel.engine.peers.Peer;
 import kestrel.engine.peers.PeerContext;
 import kestrel.protocol.block.ValidatorSet;
+import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Position;
+import kestrel.protocol.vote.VoteKind;
 import kestrel.protocol.wire.MemberMask;
 
 /**
@@ -61,6 +65,11 @@ public final class VoteSources {
 
   private final PeerContext context;
   private final Map<Peer, Source> sources = new HashMap<>();
+
+  /** The first peers to send their own prevotes, in the latest round in which any has. */
+  private final Set<Peer> prompt = new HashSet<>();
+
+  private Position promptAt = Position.ZERO;
   private long setId;
   private long rotations;
   private Position rotatedAt = Position.ZERO;
@@ -73,8 +82,29 @@ public final class VoteSources {
   void showed(Peer peer, int member, int earlierPeers) {
     Source source = sourceOf(peer);
     source.hasShownAny = true;
-    if (earlierPeers < POINTS.length) {
+    if (earlierPeers < POINTS.length && context.usesMeshWith(peer)) {
       source.merit[member] += POINTS[earlierPeers];
+    }
+  }
+
+  /**
+   * A fed node is shown little, but all peers send it their own prevotes (N17.2). Those that are
+   * first have time to spare, and so are its suppliers if it loses its parents.
+   */
+  void sent(Peer peer, Ballot ballot, BitSet included) {
+    if (context.usesMeshWith(peer) || ballot.kind() != VoteKind.PREVOTE || peer.tree.isParent()) {
+      return;
+    }
+    if (ballot.position().isAfter(promptAt)) {
+      promptAt = ballot.position();
+      prompt.clear();
+    }
+    if (ballot.position().equals(promptAt)
+        && prompt.size() < POINTS.length
+        && included.intersects(peer.membersIn(context.currentSet()))
+        && prompt.add(peer)) {
+      int[] merit = sourceOf(peer).merit;
+      Arrays.setAll(merit, member -> merit[member] + POINTS[prompt.size() - 1]);
     }
   }
 
@@ -130,14 +160,17 @@ public final class VoteSources {
 
   /**
    * The best ranked followers, as many tiers of them as it takes to fill the places. Within a rank,
-   * members come first, since they must serve one another (N7).
+   * members come first, since they must serve one another (N7), and then those that have time.
    */
   private List<Source> candidates() {
     List<Source> all = new ArrayList<>();
     for (Peer peer : context.peers()) {
       if (peer.status().followsVotes() && context.usesMeshWith(peer)) {
         Source source = sourceOf(peer);
-        source.tier = 2 * peer.rank() + (peer.isMemberOf(context.currentSet()) ? 0 : 1);
+        source.tier =
+            4 * peer.rank()
+                + (peer.isMemberOf(context.currentSet()) ? 0 : 2)
+                + (peer.isShortOfTime() ? 1 : 0);
         all.add(source);
       }
     }

@@ -129,6 +129,11 @@ public final class Peer {
     return status().followsVotes();
   }
 
+  /** N13: it wants only reports, and so probably passes votes on late. */
+  public boolean isShortOfTime() {
+    return wants.leastPriority() instanceof Long least && Wants.isReport(least);
+  }
+
   /** N16. */
   public boolean isNear() {
     return roundTrip.isWithin(Pings.NEAR_MILLIS);

@@ -155,6 +155,7 @@ final class Parents {
                 && !peer.tree.takes.covers(share)
                 && peer.tree.theirs.room().covers(share)
                 && peer.isNear()
+                && !peer.isShortOfTime()
                 && isEligible(peer))
         .toList();
   }
