@@ -44,7 +44,7 @@ A key would resume only once a value of its own heartbeat had come back, and wou
 | Trial | Result |
 |---|---|
 | 9,500 simulated runs, before its last change | No second signature but those of open bugs |
-| Of those, 8,000 of seed 771001 | Two halts, of which one was traced to [`slow-members-wait-for-a-dead-one`](../bugs/open/slow-members-wait-for-a-dead-one.md). Seven lags behind liars, not traced. Eight of "durable before sent", which are the checker's mistake above: all pass with that line |
+| Of those, 8,000 of seed 771001 | Two halts, of which one was traced to [`slow-members-wait-for-a-dead-one`](../bugs/fixed/slow-members-wait-for-a-dead-one.md). Seven lags behind liars, not traced. Eight of "durable before sent", which are the checker's mistake above: all pass with that line |
 | Two testers, with up to 600 keys, sentries of 0.3.0 and signers | No key signed twice |
 | Not traced, on crowded cores | One restart of 600 keys had no finality for 90 s, and passed twice afterwards. One launch on the fast preset stalled at block 7. Twins behind signers, whose keys a quorum needed, fenced each other for good in 2 runs of 2, with no control |
 
