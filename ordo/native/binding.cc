@@ -2,26 +2,63 @@
 #include <node_api.h>
 
 #include "batch.h"
+#include "helper.h"
 
 namespace {
-// judge(questions, verdicts), which are Uint8Arrays.
-napi_value callJudge(napi_env env, napi_callback_info info) {
-  napi_value arguments[2];
-  size_t given = 2, bytes, count;
-  void *judge, *questions, *verdicts;
-  bool isSound = napi_get_cb_info(env, info, &given, arguments, nullptr, &judge) == napi_ok &&
-                 napi_get_buffer_info(env, arguments[0], &questions, &bytes) == napi_ok &&
-                 napi_get_buffer_info(env, arguments[1], &verdicts, &count) == napi_ok &&
-                 bytes >= count * sizeof(Question);
-  if (isSound) ((Judge*)judge)((const Question*)questions, count, (uint8_t*)verdicts);
-  else napi_throw_type_error(env, nullptr, "judge takes a question for each verdict");
+typedef std::shared_ptr<Job> Held;
+
+napi_value finishJob(napi_env env, napi_callback_info info) {
+  void* held;
+  napi_get_cb_info(env, info, nullptr, nullptr, nullptr, &held);
+  Job& job = **(Held*)held;
+  Helper::instance().finish(job);
+  napi_value verdicts = nullptr;
+  napi_create_buffer_copy(env, job.verdicts.size(), job.verdicts.data(), nullptr, &verdicts);
+  return verdicts;
+}
+
+// Gives the function that finishes it.
+napi_value startJob(napi_env env, Judge* judge, const Question* questions, size_t count) {
+  Held* held = new Held(new Job{judge, {questions, questions + count}, std::vector<uint8_t>(count)});
+  Helper::instance().offer(*held);
+  napi_value finish = nullptr;
+  napi_create_function(env, "finish", NAPI_AUTO_LENGTH, finishJob, held, &finish);
+  auto release = [](auto, void* held, void*) { delete (Held*)held; };
+  napi_add_finalizer(env, finish, held, release, nullptr, nullptr);
+  return finish;
+}
+
+napi_value judgeNow(napi_env env, Judge* judge, const Question* questions, size_t count) {
+  void* bytes;
+  napi_value verdicts;
+  if (napi_create_buffer(env, count, &bytes, &verdicts) != napi_ok) return nullptr;
+  judge(questions, count, (uint8_t*)bytes);
+  return verdicts;
+}
+
+// The one argument holds whole questions.
+template <auto act>
+napi_value withQuestions(napi_env env, napi_callback_info info) {
+  napi_value argument;
+  size_t given = 1, bytes;
+  void *judge, *questions;
+  bool isSound = napi_get_cb_info(env, info, &given, &argument, nullptr, &judge) == napi_ok &&
+                 napi_get_buffer_info(env, argument, &questions, &bytes) == napi_ok &&
+                 bytes % sizeof(Question) == 0;
+  if (isSound) return act(env, (Judge*)judge, (const Question*)questions, bytes / sizeof(Question));
+  napi_throw_type_error(env, nullptr, "a judge takes whole questions");
   return nullptr;
 }
 
 void addJudge(napi_env env, napi_value judges, const char* name, Judge* judge) {
-  napi_value function;
-  napi_create_function(env, name, NAPI_AUTO_LENGTH, callJudge, (void*)judge, &function);
-  napi_set_named_property(env, judges, name, function);
+  napi_property_descriptor methods[] = {
+      {"now", nullptr, withQuestions<judgeNow>, {}, {}, {}, napi_default_method, (void*)judge},
+      {"ahead", nullptr, withQuestions<startJob>, {}, {}, {}, napi_default_method, (void*)judge},
+  };
+  napi_value object;
+  napi_create_object(env, &object);
+  napi_define_properties(env, object, 2, methods);
+  napi_set_named_property(env, judges, name, object);
 }
 }  // namespace
 

@@ -105,8 +105,9 @@ const CHANGES: ((...question: Question) => unknown)[] = [
 
 function expectVerdicts(questions: Buffer, areValid: boolean[]): void {
   for (const [name, judge] of Object.entries(native.judges)) {
-    const verdicts = new Uint8Array(areValid.length).fill(7);
-    judge(questions, verdicts);
+    const later = judge.ahead(questions);
+    const verdicts = judge.now(questions);
+    assert.deepEqual(later(), verdicts);
     const wrong = areValid.findIndex((isValid, index) => verdicts[index] !== Number(isValid));
     if (wrong >= 0) assert.fail(`${name} is wrong about ${wrong} of ${toHex(questions)}`);
   }
@@ -175,8 +176,8 @@ test("two forgeries whose errors cancel are refused, however far apart", () => {
   }
 });
 
-test("a judge refuses fewer questions than verdicts", () => {
+test("a judge refuses a part of a question", () => {
   for (const judge of Object.values(native.judges)) {
-    assert.throws(() => judge(packed([signed()]), new Uint8Array(2)), TypeError);
+    assert.throws(() => judge.now(packed([signed()]).subarray(1)), TypeError);
   }
 });

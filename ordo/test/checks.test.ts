@@ -7,7 +7,7 @@ import { Chain } from "../src/chain/chain.js";
 import { contextAfter, Execution } from "../src/core/execution/execution.js";
 import { ChainStore } from "../src/chain/store.js";
 import { FULL_BATCH, quickest, type Question } from "../src/core/batches.js";
-import { Check, signedPart } from "../src/core/checks.js";
+import { Check, signedPart, withHelp } from "../src/core/checks.js";
 import { sealHeader, ZERO_HASH } from "../src/core/codec/block.js";
 import { fromHex } from "../src/core/codec/scale.js";
 import { SCHEMES } from "../src/core/crypto.js";
@@ -44,8 +44,19 @@ test("E7's vectors have their verdicts, also when more are open than a batch hol
   );
 });
 
+test("with help, full batches go to another thread, and each check keeps its own verdict", (context) => {
+  const { mock } = context.mock.method(quickest, "ahead");
+  const [honest, forged] = [good(), bad()];
+  // More than may wait for that thread.
+  const areValid = Array.from({ length: 40 * FULL_BATCH }, (_, index) => index % 300 !== 7);
+  const checks = withHelp(() => areValid.map((isValid) => new Check(isValid ? honest : forged)));
+  assert.equal(mock.callCount(), 40);
+  const lastFirst = checks.toReversed().map(({ isAccepted }) => isAccepted);
+  assert.deepEqual(lastFirst, areValid.toReversed());
+});
+
 test("a bad signature that nobody asks about costs nothing", (context) => {
-  const mocks = [context.mock.method(SCHEMES, "ed25519"), context.mock.method(quickest, "judge")];
+  const mocks = [context.mock.method(SCHEMES, "ed25519"), context.mock.method(quickest, "now")];
   for (let count = 0; count < 2 * FULL_BATCH; count++) new Check(bad());
   assert.equal(mocks[0].mock.callCount() + mocks[1].mock.callCount(), 0);
 });
@@ -93,11 +104,11 @@ test("a forgery among others is refused alone, and pays for the batch", async (c
   };
   // Only a batch takes time.
   let millis = 0;
-  const { judge } = quickest;
+  const judge = quickest.now.bind(quickest);
   context.mock.method(performance, "now", () => millis);
-  context.mock.method(quickest, "judge", (...both: Parameters<typeof judge>) => {
+  context.mock.method(quickest, "now", (questions: Uint8Array) => {
     millis += 8;
-    judge(...both);
+    return judge(questions);
   });
   const results = validateTogether(asked, params, all.toSpliced(1, 0, forged));
   assert.deepEqual(

@@ -20,11 +20,12 @@ const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, keys);
 
 /** However quick this machine is, the node's clock shows a tenth of a millisecond more for each check. */
 let checkingMillis = 0;
-const [{ judge }, now] = [quickest, performance.now.bind(performance)];
+const [judge, now] = [quickest.now.bind(quickest), performance.now.bind(performance)];
 mock.method(performance, "now", () => now() + checkingMillis);
-quickest.judge = (questions, verdicts) => {
+quickest.now = (questions) => {
+  const verdicts = judge(questions);
   checkingMillis += verdicts.length / 10;
-  judge(questions, verdicts);
+  return verdicts;
 };
 
 /** A node with one vetted peer. All that `read` gives it comes in one turn of the event loop. */

@@ -41,11 +41,13 @@ export function packed(questions: Question[]): Buffer {
   return all;
 }
 
-export const quickest = { judge: Object.values(native.judges)[0] };
+export const [quickest] = Object.values(native.judges);
 
 /** 1 for each that is surely valid. 0 is no verdict. */
 export function acceptedOf(questions: Question[]): Uint8Array {
-  const verdicts = new Uint8Array(questions.length);
-  if (questions.length >= LEAST_BATCH) quickest.judge(packed(questions), verdicts);
-  return verdicts;
+  if (questions.length < LEAST_BATCH) return new Uint8Array(questions.length);
+  return quickest.now(packed(questions));
 }
+
+/** The same, but another thread works on them until they are asked for. */
+export const acceptedLater = (questions: Question[]) => quickest.ahead(packed(questions));

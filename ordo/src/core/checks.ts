@@ -1,6 +1,6 @@
 /** Ed25519 checks that wait until a verdict is needed, and then share a batch. The verdicts are E7's. */
 
-import { acceptedOf, FULL_BATCH, type Question } from "./batches.js";
+import { acceptedLater, acceptedOf, FULL_BATCH, type Question } from "./batches.js";
 import type { Key } from "./codec/block.js";
 import { fromHex } from "./codec/scale.js";
 import { SCHEMES } from "./crypto.js";
@@ -8,34 +8,59 @@ import { SCHEMES } from "./crypto.js";
 /** A bad signature wastes no more checks than this. */
 export const CHECKS_AHEAD = 32;
 
-/** This thread's latest checks, until one of them is asked for. */
-let open: Check[] = [];
+class Batch {
+  readonly questions: Question[] = [];
+  private later?: () => Uint8Array;
+  private accepted?: Uint8Array;
+
+  get hasRoom(): boolean {
+    return this.questions.length < FULL_BATCH && !this.accepted;
+  }
+
+  handOverIfFull(): void {
+    if (this.questions.length < FULL_BATCH || this.accepted) return;
+    this.later ??= acceptedLater(this.questions);
+  }
+
+  accepts(index: number): boolean {
+    return (this.accepted ??= this.later?.() ?? acceptedOf(this.questions))[index] === 1;
+  }
+}
+
+/** This thread's latest checks. */
+let open = new Batch();
+let isHelped = false;
+
+/** For work whose checks will all be asked for at its end. Another thread takes each full batch meanwhile. */
+export function withHelp<T>(work: () => T): T {
+  isHelped = true;
+  try {
+    return work();
+  } finally {
+    isHelped = false;
+  }
+}
 
 export class Check {
-  private batch: Check[] | undefined;
+  private readonly batch: Batch;
+  private readonly index: number;
   private verdict: boolean | undefined;
 
-  constructor(private readonly question: Question) {
-    if (open.length === FULL_BATCH) open = [];
-    (this.batch = open).push(this);
+  constructor(question: Question) {
+    if (!open.hasRoom) open = new Batch();
+    this.batch = open;
+    this.index = open.questions.push(question) - 1;
+    if (isHelped) open.handOverIfFull();
   }
 
   /** Whether its batch has accepted it. Asking costs the same whether it is valid or not. */
   get isAccepted(): boolean {
-    const { batch } = this;
-    if (batch) {
-      if (batch === open) open = [];
-      const accepted = acceptedOf(batch.map(({ question }) => question));
-      batch.forEach((check, index) => {
-        check.batch = undefined;
-        check.verdict = accepted[index] === 1 || undefined;
-      });
-    }
-    return this.verdict === true;
+    return this.batch.accepts(this.index);
   }
 
   get isValid(): boolean {
-    return this.isAccepted || (this.verdict ??= SCHEMES.ed25519(...this.question));
+    const question = this.batch.questions[this.index];
+    return (this.verdict ??= this.isAccepted || SCHEMES.ed25519(...question));
   }
 }
 

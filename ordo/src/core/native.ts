@@ -2,8 +2,12 @@
 
 import { createRequire } from "node:module";
 
-/** Takes `native/batch.h`'s questions, and writes 1 for each that is valid. */
-export type Judge = (questions: Uint8Array, verdicts: Uint8Array) => void;
+/** Takes `native/batch.h`'s questions, and gives 1 for each that is valid. */
+export interface Judge {
+  now(questions: Uint8Array): Uint8Array;
+  /** Another thread begins on them. The result gives the verdicts, and does what is left. */
+  ahead(questions: Uint8Array): () => Uint8Array;
+}
 
 interface Native {
   /** One for each set of instructions that this processor has, the quickest first. */

@@ -2,6 +2,7 @@
 
 import type { Stored } from "../chain/states.js";
 import { isSame } from "../core/bytes.js";
+import { withHelp } from "../core/checks.js";
 import { Header, Transaction, ZERO_HASH, type Body, type Key } from "../core/codec/block.js";
 import { decode, fromHex, vec } from "../core/codec/scale.js";
 import { contextAfter, Execution } from "../core/execution/execution.js";
@@ -74,7 +75,7 @@ export class Jobs {
   }
 
   /**
-   * X3. It takes unseen signatures for valid, checks them in batches, and runs again if one proves bad.
+   * X3. It takes unseen signatures for valid, has them checked meanwhile, and runs again if one proves bad.
    * It gives nothing if it is stopped in time.
    */
   judge(
@@ -103,7 +104,7 @@ export class Jobs {
     const setting = trace
       ? { ...this.setting(base, authorship), trace }
       : { ...this.rehearsedSetting(base, authorship), assumed };
-    let verdict = run(setting);
+    let verdict = withHelp(() => run(setting));
     if (verdict && !assumed.every((it) => !isStopped() && it.isValid)) {
       verdict = isStopped() ? undefined : run(this.setting(base, authorship));
     }

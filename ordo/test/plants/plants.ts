@@ -115,7 +115,8 @@ const PLANTS: Record<string, Plant> = {
     about: "libsodium has the last word, so signatures that only ZIP-215 accepts are refused",
     apply() {
       verifiers.pop();
-      quickest.judge = () => {};
+      quickest.now = (questions) => new Uint8Array(questions.length);
+      quickest.ahead = (questions) => () => quickest.now(questions);
     },
   },
   "failed-writes-kept": {
