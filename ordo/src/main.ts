@@ -1,5 +1,6 @@
 /** Ordo's command line. */
 
+import "./globals.js";
 import { parseArgs } from "node:util";
 import { conform } from "./conform/target.js";
 import { LocalFault } from "./disk.js";

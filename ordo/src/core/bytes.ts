@@ -3,6 +3,12 @@
 /** A loop is quicker than a view and a native copy up to this. */
 const SHORT_BYTES = 80;
 
+const ofTypedArrays = Object.getPrototypeOf(Uint8Array.prototype);
+const getBuffer = Object.getOwnPropertyDescriptor(ofTypedArrays, "buffer")!.get!;
+
+/** For `.buffer`, V8 makes a slow look-up each time. */
+export const bufferOf = (bytes: Uint8Array): ArrayBufferLike => getBuffer.call(bytes);
+
 /** Returns where the copy ends. */
 export function copyBytes(
   source: Uint8Array,
@@ -15,7 +21,7 @@ export function copyBytes(
     while (start < end) target[at++] = source[start++];
     return at;
   }
-  target.set(new Uint8Array(source.buffer, source.byteOffset + start, end - start), at);
+  target.set(new Uint8Array(bufferOf(source), source.byteOffset + start, end - start), at);
   return at + end - start;
 }
 

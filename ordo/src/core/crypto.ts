@@ -4,6 +4,7 @@ import { createHash } from "node:crypto";
 import secp256k1 from "secp256k1/bindings.js";
 import sodium, { type Operation } from "sodium-native";
 import binding from "sodium-native/binding.js";
+import { bufferOf } from "./bytes.js";
 import { fromHex, toHex, type Hex } from "./codec/scale.js";
 import { sr25519Verify } from "./sr25519.js";
 
@@ -23,8 +24,8 @@ export function hashInto(
 ): number {
   // prettier-ignore
   const status = binding.crypto_generichash(
-    target.buffer, target.byteOffset + at, length,
-    source.buffer, source.byteOffset + start, end - start,
+    bufferOf(target), target.byteOffset + at, length,
+    bufferOf(source), source.byteOffset + start, end - start,
     NO_KEY, 0, 0,
   );
   if (status !== 0) throw new Error("libsodium cannot make that hash");

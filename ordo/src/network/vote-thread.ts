@@ -1,5 +1,6 @@
 /** The thread that checks votes. It answers each job with how many of its first votes are valid. */
 
+import "../globals.js";
 import { parentPort, receiveMessageOnPort } from "node:worker_threads";
 import { FULL_BATCH } from "../core/batches.js";
 import { Check } from "../core/checks.js";

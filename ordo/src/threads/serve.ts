@@ -1,5 +1,6 @@
 /** A thread that runs the program. It reads the node's database, and does its jobs in order. */
 
+import "../globals.js";
 import { getPriority, setPriority } from "node:os";
 import { parentPort, workerData } from "node:worker_threads";
 import { openForReading } from "../chain/database.js";

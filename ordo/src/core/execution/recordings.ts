@@ -4,9 +4,8 @@
  * See journal/decisions/ordo/ordo-rehearsal.md.
  */
 
-import { crc32 } from "node:zlib";
 import { isSame } from "../bytes.js";
-import type { Access, Call } from "../sandbox/machine.js";
+import type { Accesses, Call } from "../sandbox/machine.js";
 import type { Overlay } from "../sandbox/overlay.js";
 import type { Outcome, Program } from "../sandbox/program.js";
 import type { Cell } from "../trie/node.js";
@@ -28,8 +27,15 @@ type Recording = {
 };
 type OfInput = { input: Buffer; latest?: Recording };
 
+/** Of every third byte, since a signature is among them. */
+function checksumOf(input: Buffer): number {
+  let sum = input.length;
+  for (let at = input.length - 1; at >= 0; at -= 3) sum = (Math.imul(sum, 31) + input[at]) | 0;
+  return sum & (2 ** 30 - 1);
+}
+
 /** For one program, and one overlay. */
-export class Recordings {
+export class Recordings implements Accesses {
   /** By a checksum of the input. Of two that have the same, one is not found. */
   private readonly byInput = new Map<number, OfInput>();
   /** A transaction's two calls have the same input. */
@@ -38,6 +44,8 @@ export class Recordings {
   private readonly cells: Cell[] = [];
   private readonly values: Cell["value"][] = [];
   private readonly areWrites: boolean[] = [];
+  /** Of the call that is being recorded. Infinite once it has searched, which cannot be replayed. */
+  private tolls = 0;
   private isRecording = true;
   /** How many calls did not have to run. */
   replays = 0;
@@ -59,7 +67,7 @@ export class Recordings {
 
   private recordedFor(input: Buffer): OfInput {
     if (input === this.lastInput) return this.last!;
-    const checksum = crc32(input) >>> 2;
+    const checksum = checksumOf(input);
     const known = this.byInput.get(checksum);
     this.lastInput = input;
     this.last = known?.input.equals(input) ? known : { input, latest: undefined };
@@ -68,24 +76,48 @@ export class Recordings {
   }
 
   private record(program: Program, call: Call, recorded: OfInput): Outcome {
-    const accesses: Access[] = [];
-    const outcome = program.call({
-      ...call,
-      fuel: Math.min(call.fuel, MAX_RECORDED_FUEL),
-      accesses,
-    });
-    if (outcome.aborted || accesses.some(({ kind }) => kind === "search")) return outcome;
     const start = this.cells.length;
-    let { fuel } = outcome;
-    for (const { kind, cell, value, toll } of accesses) {
-      this.cells.push(cell);
-      this.values.push(value);
-      this.areWrites.push(kind === "write");
-      fuel -= toll;
+    this.tolls = 0;
+    const { entry, input, state, maxOutputBytes, trace, assumed } = call;
+    const limit = Math.min(call.fuel, MAX_RECORDED_FUEL);
+    const recordedCall = {
+      entry,
+      input,
+      fuel: limit,
+      state,
+      maxOutputBytes,
+      trace,
+      assumed,
+      accesses: this,
+    };
+    const outcome = program.call(recordedCall);
+    if (outcome.aborted || this.tolls === Infinity) {
+      this.cells.length = this.values.length = this.areWrites.length = start;
+      return outcome;
     }
-    const [end, earlier] = [this.cells.length, recorded.latest];
-    recorded.latest = { entry: call.entry, start, end, fuel, output: outcome.output, earlier };
+    const [end, fuel] = [this.cells.length, outcome.fuel - this.tolls];
+    recorded.latest = { entry, start, end, fuel, output: outcome.output, earlier: recorded.latest };
     return outcome;
+  }
+
+  /** With what the block had written there, if anything. */
+  noteRead(cell: Cell): void {
+    this.note(cell, cell.value, false);
+  }
+
+  noteWrite(cell: Cell, value: Buffer | null, toll: number): void {
+    this.note(cell, value, true);
+    this.tolls += toll;
+  }
+
+  noteSearch(): void {
+    this.tolls = Infinity;
+  }
+
+  private note(cell: Cell, value: Cell["value"], isWrite: boolean): void {
+    this.cells.push(cell);
+    this.values.push(value);
+    this.areWrites.push(isWrite);
   }
 
   /** Gives nothing, and changes nothing, if the call has to run. */

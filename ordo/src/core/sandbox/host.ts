@@ -3,31 +3,35 @@
 import type { Question } from "../batches.js";
 import { copyOf, isSame } from "../bytes.js";
 import { Check } from "../checks.js";
-import { blake2b, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
+import { hashInto, SCHEMES, SIGNATURE_BYTES } from "../crypto.js";
 import type { Cell } from "../trie/node.js";
 import { Abort, type HostFunctions, type Machine } from "./machine.js";
 import { flawIn } from "./module.js";
 import { CODE, MAX_VALUE_BYTES, NEXT_CODE } from "./overlay.js";
-import { isVerified, nameOf, noteVerified } from "./verified.js";
+import { isVerified, nameOf, noteVerified, type Name } from "./verified.js";
 import { VERSIONS } from "./versions.js";
 
 /** A message is held until its batch is judged. */
 const MAX_ASSUMED_BYTES = 256;
 
-function hash(machine: Machine, span: bigint, length: number): number {
+/** Each is written over by the next hash of its length. */
+const [SHORT_DIGEST, LONG_DIGEST] = [Buffer.alloc(16), Buffer.alloc(32)];
+
+function hash(machine: Machine, span: bigint, digest: Buffer): number {
   const input = machine.span(span);
   machine.charge(500 + 3 * input.length);
-  return machine.place(blake2b(input, length));
+  hashInto(digest, 0, digest.length, input, 0, input.length);
+  return machine.place(digest);
 }
 
-function noting(name: Buffer, isValid: boolean): boolean {
+function noting(name: Name, isValid: boolean): boolean {
   if (isValid) noteVerified(name);
   return isValid;
 }
 
 class Assumed extends Check {
   constructor(
-    private readonly name: Buffer,
+    private readonly name: Name,
     question: Question,
   ) {
     super(question);
@@ -51,7 +55,7 @@ function verifying(scheme: keyof typeof SCHEMES, fuel: number, fuelPerByte: numb
     if (scheme !== "ed25519" || !machine.assumed || message.length > MAX_ASSUMED_BYTES) {
       return Number(noting(name, SCHEMES[scheme](...question)));
     }
-    machine.assumed.push(new Assumed(name, question));
+    machine.assumed.push(new Assumed([...name], question));
     return 1;
   };
 }
@@ -74,7 +78,7 @@ function valueIn(machine: Machine, span: bigint): Uint8Array {
 function payToWrite(machine: Machine, cell: Cell, value: Buffer | null): void {
   const toll = machine.state.writeToll(cell);
   machine.charge(machine.state.depthToll(cell) + toll);
-  machine.accesses?.push({ kind: "write", cell, value, toll });
+  machine.accesses?.noteWrite(cell, value, toll);
 }
 
 export const HOST_FUNCTIONS: HostFunctions = {
@@ -83,8 +87,8 @@ export const HOST_FUNCTIONS: HostFunctions = {
     return machine.allocate(size >>> 0);
   },
 
-  ext_hashing_blake2_128_version_1: (machine, span: bigint) => hash(machine, span, 16),
-  ext_hashing_blake2_256_version_1: (machine, span: bigint) => hash(machine, span, 32),
+  ext_hashing_blake2_128_version_1: (machine, span: bigint) => hash(machine, span, SHORT_DIGEST),
+  ext_hashing_blake2_256_version_1: (machine, span: bigint) => hash(machine, span, LONG_DIGEST),
 
   ext_crypto_ed25519_verify_version_1: verifying("ed25519", 250_000, 10),
   ext_crypto_sr25519_verify_version_2: verifying("sr25519", 300_000, 20),
@@ -96,7 +100,7 @@ export const HOST_FUNCTIONS: HostFunctions = {
     // Before the toll, since a witness holds the value even if the toll aborts the call (X8).
     const value = machine.state.get(cell);
     machine.charge(machine.state.depthToll(cell) + 10 * (value?.length ?? 0));
-    machine.accesses?.push({ kind: "read", cell, value: cell.value, toll: 0 });
+    machine.accesses?.noteRead(cell);
     return machine.placeOptional(value);
   },
 
@@ -138,7 +142,7 @@ export const HOST_FUNCTIONS: HostFunctions = {
     const key = machine.key(keySpan);
     const after = cellFor(machine, key, 50_000 + 10 * key.length);
     machine.charge(machine.state.depthToll(after));
-    machine.accesses?.push({ kind: "search", cell: after, value: undefined, toll: 0 });
+    machine.accesses?.noteSearch();
     const next = machine.state.nextKey(after.key, (fuel) => machine.charge(fuel));
     return machine.placeOptional(next ?? null);
   },

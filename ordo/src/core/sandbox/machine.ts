@@ -12,6 +12,7 @@ const MAX_PAGES = 256;
 const ADDED_PAGE_FUEL = 32_000;
 /** A call that has run out may go on for so much more before it aborts. It then does nothing that shows (P8). */
 const MAX_OWED_FUEL = 2 ** 18;
+const VIEWS = 512;
 
 /** C2 */
 export interface HostCall {
@@ -22,12 +23,11 @@ export interface HostCall {
 
 export type Assumption = Pick<Check, "isAccepted" | "isValid">;
 
-/** One use of the state. A read has what the block had written there, if anything. */
-export interface Access {
-  kind: "read" | "write" | "search";
-  cell: Cell;
-  value: Cell["value"];
-  toll: number;
+/** Is told of each use of the state. */
+export interface Accesses {
+  noteRead(cell: Cell): void;
+  noteWrite(cell: Cell, value: Buffer | null, toll: number): void;
+  noteSearch(): void;
 }
 
 export interface Call {
@@ -41,8 +41,7 @@ export interface Call {
   trace?: HostCall[];
   /** With this, a signature that has yet to be checked counts as valid, and is listed here. */
   assumed?: Assumption[];
-  /** Where to note what it reads and writes, with the write tolls. */
-  accesses?: Access[];
+  accesses?: Accesses;
 }
 
 /** Splits and joins spans without BigInt arithmetic. Ordo needs a little-endian processor. */
@@ -66,6 +65,9 @@ export class Machine {
   /** What the host has charged, and the instance's counter does not show yet. */
   private owedFuel = 0;
   private tracedArguments: Hex[] = [];
+  /** A program's calls mostly put their arguments in the same places, and a view is slow to make. */
+  private readonly views = new Array<Uint8Array>(VIEWS).fill(new Uint8Array(0));
+  private readonly viewStarts = new Int32Array(VIEWS).fill(-1);
   top: number;
 
   constructor(
@@ -129,7 +131,7 @@ export class Machine {
     return this.call.assumed;
   }
 
-  get accesses(): Access[] | undefined {
+  get accesses(): Accesses | undefined {
     return this.call.accesses;
   }
 
@@ -151,7 +153,12 @@ export class Machine {
   range(address: number, length: number): Uint8Array {
     const start = address >>> 0;
     if (start + length > this.bytes.length) throw new Abort();
-    const view = new Uint8Array(this.buffer, start, length);
+    const place = (start ^ (length << 3)) & (VIEWS - 1);
+    let view = this.views[place];
+    if (this.viewStarts[place] !== start || view.length !== length) {
+      view = this.views[place] = new Uint8Array(this.buffer, start, length);
+      this.viewStarts[place] = start;
+    }
     if (this.call.trace) this.tracedArguments.push(toHex(copyOf(view)));
     return view;
   }
@@ -204,6 +211,7 @@ export class Machine {
     if (pages > 0) {
       this.memory.grow(pages);
       this.bytes = Buffer.from((this.buffer = this.memory.buffer));
+      this.viewStarts.fill(-1);
     }
     return before;
   }

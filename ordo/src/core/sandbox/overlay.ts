@@ -31,7 +31,9 @@ export class Overlay {
     befores: [] as Cell["value"][],
     touches: [] as number[],
   };
-  /** The newcomers that are set, in order, once a program has often asked for a next key. */
+  /** The newcomers that are set. */
+  private readonly added = new Set<Cell>();
+  /** Their keys in order, once a program has often asked for a next key. */
   private present?: btree.default<Buffer>;
   private searchedKeys = 0;
   /** A payment uses each of its keys about three times. */
@@ -127,24 +129,27 @@ export class Overlay {
   firstSetAfter(after: Buffer): Buffer | undefined {
     if ((this.searchedKeys += this.newcomers.size) < MAX_SEARCHED_KEYS) {
       let first: Buffer | undefined;
-      for (const cell of this.newcomers.values()) {
-        if (!cell.value || compareBytes(cell.key, after) <= 0) continue;
+      for (const cell of this.added) {
+        if (compareBytes(cell.key, after) <= 0) continue;
         if (!first || compareBytes(cell.key, first) < 0) first = cell.key;
       }
       return first;
     }
     if (!this.present) {
       this.present = new btree.default<Buffer>(undefined, Buffer.compare);
-      for (const { key, value } of this.newcomers.values())
-        if (value) this.present.set(key, undefined);
+      for (const { key } of this.added) this.present.set(key, undefined);
     }
     return this.present.nextHigherKey(after);
   }
 
   private change(cell: Cell, value: Cell["value"]): void {
     cell.value = value;
-    if (!this.present || cell.isOld) return;
-    if (value) this.present.set(cell.key, undefined);
-    else this.present.delete(cell.key);
+    if (cell.isOld) return;
+    if (value) {
+      this.added.add(cell);
+      this.present?.set(cell.key, undefined);
+    } else if (this.added.delete(cell)) {
+      this.present?.delete(cell.key);
+    }
   }
 }

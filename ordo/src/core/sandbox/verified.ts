@@ -5,7 +5,6 @@
 
 import { randomFillSync } from "node:crypto";
 import { getEnvironmentData, setEnvironmentData } from "node:worker_threads";
-import { byteLength } from "../codec/scale.js";
 import { hashInto } from "../crypto.js";
 
 const [PLACES, WORDS, SALT_BYTES] = [2 ** 18, 8, 16];
@@ -22,34 +21,40 @@ const memory = (getEnvironmentData("verified") as SharedArrayBuffer | undefined)
 const salt = Buffer.from(memory, 0, SALT_BYTES);
 const words = new Int32Array(memory, SALT_BYTES);
 
-const NAME_BYTES = 4 * WORDS;
+export type Name = Int32Array | number[];
+
 /** Most questions fit here, after the salt. */
 const usual = Buffer.concat([salt], 512);
+const lastName = new Int32Array(new ArrayBuffer(4 * WORDS));
+const lastNameBytes = Buffer.from(lastName.buffer);
 
-const placeOf = (name: Buffer) => WORDS * (name.readInt32LE(0) & (PLACES - 1));
+const placeOf = (name: Name) => WORDS * (name[0] & (PLACES - 1));
 
-export function nameOf(...question: Uint8Array[]): Buffer {
-  const length = SALT_BYTES + byteLength(question);
+/** The next call writes over the result. */
+export function nameOf(
+  scheme: Uint8Array,
+  signature: Uint8Array,
+  key: Uint8Array,
+  message: Uint8Array,
+): Name {
+  const keyAt = SALT_BYTES + scheme.length + signature.length;
+  const length = keyAt + key.length + message.length;
   const whole = length <= usual.length ? usual : Buffer.concat([salt], length);
-  let at = SALT_BYTES;
-  for (const part of question) {
-    whole.set(part, at);
-    at += part.length;
-  }
-  const name = Buffer.allocUnsafe(NAME_BYTES);
-  hashInto(name, 0, NAME_BYTES, whole, 0, length);
-  return name;
+  whole.set(scheme, SALT_BYTES);
+  whole.set(signature, SALT_BYTES + scheme.length);
+  whole.set(key, keyAt);
+  whole.set(message, keyAt + key.length);
+  hashInto(lastNameBytes, 0, lastNameBytes.length, whole, 0, length);
+  return lastName;
 }
 
-export function isVerified(name: Buffer): boolean {
+export function isVerified(name: Name): boolean {
   for (let word = 0, at = placeOf(name); word < WORDS; word++) {
-    if (words[at + word] !== name.readInt32LE(4 * word)) return false;
+    if (words[at + word] !== name[word]) return false;
   }
   return true;
 }
 
-export function noteVerified(name: Buffer): void {
-  for (let word = 0, at = placeOf(name); word < WORDS; word++) {
-    words[at + word] = name.readInt32LE(4 * word);
-  }
+export function noteVerified(name: Name): void {
+  for (let word = 0, at = placeOf(name); word < WORDS; word++) words[at + word] = name[word];
 }

@@ -1,5 +1,6 @@
 /** The thread that has the peers' sockets. It knows of no message, and does what the node orders. */
 
+import "../../globals.js";
 import { createConnection, createServer, isIP, type AddressInfo, type Socket } from "node:net";
 import { createSecureContext, type SecureContextOptions } from "node:tls";
 import { parentPort, workerData } from "node:worker_threads";
