@@ -42,6 +42,11 @@ Each lane is an equation of its own over up to 16 signatures, so nothing crosses
 
 So fewer than three go to libsodium. We expected 3 µs with IFMA, but this processor halves each 512-bit operation. Inlining every product gained 5% there, and lost 9 to 36% with AVX2.
 
+### We first removed every helping thread
+
+A batch seemed cheap enough to judge where it is needed. But on a quiet machine a block of 1,600 that was not pooled then took 110 ms to import, against about 80 before: the executing thread's own time is what a slow host runs out of.
+So an import now hands each full batch to one native thread (`native/helper.h`). The importer judges any that has not been begun, and so never waits for more than one.
+
 ### A flood of bad signatures
 
 A bad one cost about five checks by libsodium, since E7 must be tried exactly. It now costs that, a second run of `validate`, and its batch.
