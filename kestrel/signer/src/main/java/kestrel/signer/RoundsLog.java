@@ -17,6 +17,7 @@ import kestrel.files.RecordFile;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.Body;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.scale.DecodeException;
 import kestrel.protocol.scale.Encodable;
 import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
@@ -123,15 +124,18 @@ public final class RoundsLog {
       }
     }
     Map<BlockId, BlockId> parents = new HashMap<>();
+    List<SavedBlock> ofLastFile = List.of();
     for (long index : log.files) {
       // A killed process may have left its last record unsynced, and this one will rely on it.
       disk.sync(PREFIX + index);
-      Migrations.upgradeRounds(log.fileAt(index));
-      log.load(index).forEach(block -> parents.put(block.header.id(), block.header.parentId()));
+      Loaded loaded = log.loadAnyFormat(index);
+      log.rounds = loaded.rounds == null ? log.rounds : loaded.rounds;
+      ofLastFile = loaded.blocks;
+      ofLastFile.forEach(block -> parents.put(block.header.id(), block.header.parentId()));
     }
     Set<BlockId> needed = log.neededOf(parents);
     for (long index : log.files) {
-      for (SavedBlock block : log.load(index)) {
+      for (SavedBlock block : index == log.files.last() ? ofLastFile : log.load(index).blocks) {
         if (block.body != null || needed.contains(block.header.id())) {
           log.note(block, index);
           found.accept(block);
@@ -209,10 +213,22 @@ public final class RoundsLog {
     }
   }
 
-  private List<SavedBlock> load(long index) throws IOException {
+  /** One file's blocks, and its last rounds. */
+  private record Loaded(@Nullable SavedRounds rounds, List<SavedBlock> blocks) {}
+
+  private Loaded loadAnyFormat(long index) throws IOException {
+    try {
+      return load(index);
+    } catch (DecodeException _) {
+      Migrations.upgradeRounds(fileAt(index));
+      return load(index);
+    }
+  }
+
+  private Loaded load(long index) throws IOException {
     RecordFile file = fileAt(index);
     if (!(file.read() instanceof RecordFile.Contents contents)) {
-      return List.of();
+      return new Loaded(null, List.of());
     }
     if (contents.ending() == RecordFile.Ending.DAMAGED) {
       warnings.add(file + " is damaged. The node goes on, but check the disk");
@@ -221,13 +237,10 @@ public final class RoundsLog {
     SavedRounds inFile = null;
     for (byte[] record : contents.records()) {
       Save save = Save.decode(record, inFile);
-      if (save.rounds != null) {
-        inFile = save.rounds;
-        rounds = inFile;
-      }
+      inFile = save.rounds == null ? inFile : save.rounds;
       saved.addAll(save.blocks);
     }
-    return saved;
+    return new Loaded(inFile, saved);
   }
 
   private Set<BlockId> neededOf(Map<BlockId, BlockId> parents) {

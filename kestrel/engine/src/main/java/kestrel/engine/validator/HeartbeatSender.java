@@ -91,12 +91,11 @@ public final class HeartbeatSender {
   private boolean beat(LocalValidator own, boolean isLowest) {
     long answerSlot = answerSlotOf(own);
     long slot = Math.max(answerSlot, clock.slot());
-    Challenge commitment = commitmentOf(own);
-    Challenge due = valueFor(own, isLowest, slot, answerSlot >= 0, commitment != null);
+    Challenge due = valueFor(own, isLowest, slot, answerSlot >= 0);
     if (due == null) {
       return false;
     }
-    Challenge value = requireNonNullElse(commitment, due);
+    Challenge value = requireNonNullElse(commitmentOf(own), due);
     if (own.claimant.claim() instanceof Claim claim && value.equals(claim.toChallenge())) {
       own.sentClaim = claim;
     }
@@ -160,14 +159,14 @@ public final class HeartbeatSender {
 
   /** S7.1's table. Null if the key is not to beat now. */
   private @Nullable Challenge valueFor(
-      LocalValidator own, boolean isLowest, long slot, boolean mustAnswer, boolean isCommitted) {
+      LocalValidator own, boolean isLowest, long slot, boolean mustAnswer) {
     // A heartbeat of a later slot would hide a twin's answer, here and on every relay (S7.2).
     if (!own.isAdmitted() && !mustAnswer && clock.timerMillis() < own.listening.answeredMillis()) {
       return null;
     }
     if (own.claimant.claim() instanceof Claim claim
         && !claim.equals(own.sentClaim)
-        && !isCommitted
+        && commitmentOf(own) == null
         && heartbeats.of(own.key).size() <= 1) {
       return ownValueOf(own);
     }
@@ -175,7 +174,7 @@ public final class HeartbeatSender {
     if (lastSlot == slot || (isInThisPeriod(lastSlot) && !mustAnswer)) {
       return null;
     }
-    if (!isCommitted && takeForPeers(own, isLowest) instanceof Challenge peers) {
+    if (commitmentOf(own) == null && takeForPeers(own, isLowest) instanceof Challenge peers) {
       // Or a stranger could have the key name a block that nobody has, and so back nobody.
       return Commitment.in(peers) == null ? peers : Challenge.NONE;
     }

@@ -42,20 +42,27 @@ public final class Keystore {
 
   /** In ascending order. This needs no password, since each file is named by its public key. */
   public List<Key> keys() {
-    return Stream.concat(encryptedKeys().stream(), plainSeeds().stream().map(Signer::keyOf))
+    return keysBeside(plainSeeds());
+  }
+
+  private List<Key> keysBeside(Map<Key, byte[]> plain) {
+    return Stream.concat(encryptedKeys().stream(), plain.keySet().stream())
         .distinct()
         .sorted()
         .toList();
   }
 
   public List<byte[]> seeds() {
-    return seedsOf(keys());
+    Map<Key, byte[]> plain = plainSeeds();
+    return seedsOf(keysBeside(plain), plain);
   }
 
   /** No other key is decrypted. */
   public List<byte[]> seedsOf(Collection<Key> named) {
-    Map<Key, byte[]> plain = new TreeMap<>();
-    plainSeeds().forEach(seed -> plain.put(Signer.keyOf(seed), seed));
+    return seedsOf(named, plainSeeds());
+  }
+
+  private List<byte[]> seedsOf(Collection<Key> named, Map<Key, byte[]> plain) {
     List<byte[]> seeds =
         new ArrayList<>(named.stream().filter(plain::containsKey).map(plain::get).toList());
     List<Key> encrypted = named.stream().filter(key -> !plain.containsKey(key)).toList();
@@ -209,9 +216,14 @@ public final class Keystore {
     return seeds;
   }
 
-  private List<byte[]> plainSeeds() {
-    Path file = config.seedFile();
-    return file == null ? List.of() : SecretInput.seeds(SecretInput.read(file, "seed file"), file);
+  private Map<Key, byte[]> plainSeeds() {
+    Map<Key, byte[]> plain = new TreeMap<>();
+    if (config.seedFile() instanceof Path file) {
+      for (byte[] seed : SecretInput.seeds(SecretInput.read(file, "seed file"), file)) {
+        plain.put(Signer.keyOf(seed), seed);
+      }
+    }
+    return plain;
   }
 
   /** Under a lock, or of two commands at once the later would write the file without a new key. */

@@ -27,7 +27,7 @@ public record Claim(long base, long run, long tag) implements Encodable {
   public static final Claim ZERO = new Claim(0, 0, 0);
 
   public static final Comparator<Claim> ORDER =
-      Comparator.comparingLong(Claim::base).thenComparingLong(Claim::run);
+      (a, b) -> a.base != b.base ? Long.compare(a.base, b.base) : Long.compare(a.run, b.run);
 
   private static final int WINDOW_UNITS = 64;
   private static final long SIX_BYTES = (1L << 48) - 1;

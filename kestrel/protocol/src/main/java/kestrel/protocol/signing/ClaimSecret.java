@@ -1,5 +1,6 @@
 package kestrel.protocol.signing;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -52,11 +53,22 @@ public final class ClaimSecret {
 
   /** Those of them that are of interest, which is asked before any hash is made. */
   public List<Claim> countedBy(Header header, ChainParams params, Predicate<Claim> isOfInterest) {
-    return header.echo().stream()
-        .map(Claim::of)
-        .filter(claim -> claim.mayCountIn(header.number(), params) && isOfInterest.test(claim))
-        .filter(claim -> claim.equals(tagged(CLAIM, claim)))
-        .toList();
+    List<Claim> counted = new ArrayList<>();
+    Claim own = null;
+    for (Challenge value : header.echo()) {
+      Claim claim = Claim.of(value);
+      if (!claim.mayCountIn(header.number(), params) || !isOfInterest.test(claim)) {
+        continue;
+      }
+      // The claims of one process's keys lie side by side, and differ only in their tags.
+      if (own == null || own.base() != claim.base() || own.run() != claim.run()) {
+        own = tagged(CLAIM, claim);
+      }
+      if (own.tag() == claim.tag()) {
+        counted.add(claim);
+      }
+    }
+    return List.copyOf(counted);
   }
 
   private Claim tagged(int purpose, Claim claim) {

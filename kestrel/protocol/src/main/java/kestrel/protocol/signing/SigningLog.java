@@ -1,10 +1,8 @@
 package kestrel.protocol.signing;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.BlockId;
 import kestrel.protocol.block.UnsealedHeader;
@@ -73,13 +71,16 @@ public record SigningLog(
 
   /** S1: a node at this position has yet to come back to where the key has been. */
   public boolean isAheadOf(Position position) {
-    return floor.isAfter(position)
-        || votes.stream().anyMatch(vote -> vote.position().isAfter(position));
+    return reached().isAfter(position);
   }
 
   /** The highest position of its floor and votes. */
   public Position reached() {
-    return votes.stream().map(Ballot::position).max(Comparator.naturalOrder()).orElse(floor);
+    Position highest = floor;
+    for (Ballot vote : votes) {
+      highest = vote.position().isAfter(highest) ? vote.position() : highest;
+    }
+    return highest;
   }
 
   /** S4. */
@@ -145,7 +146,8 @@ public record SigningLog(
 
   /** Raises the slot floor to at least this, and records these slots as sealed. */
   public SigningLog withSlots(long leastFloor, List<Long> sealed) {
-    List<Long> all = Stream.concat(slots.stream(), sealed.stream()).toList();
+    List<Long> all = new ArrayList<>(slots);
+    all.addAll(sealed);
     return new SigningLog(key, trusted, Math.max(slotFloor, leastFloor), all, floor, votes, term);
   }
 
@@ -154,9 +156,12 @@ public record SigningLog(
    * stay.
    */
   public SigningLog joining(SigningLog other) {
-    Stream<Ballot> lacking =
-        other.votes.stream().filter(vote -> !has(vote.position(), vote.kind()));
-    List<Ballot> all = Stream.concat(votes.stream(), lacking).toList();
+    List<Ballot> all = new ArrayList<>(votes);
+    for (Ballot vote : other.votes) {
+      if (!has(vote.position(), vote.kind())) {
+        all.add(vote);
+      }
+    }
     return new SigningLog(key, trusted, slotFloor, slots, floor, all, term.joining(other.term))
         .withFloor(other.floor)
         .withSlots(other.slotFloor, other.slots);

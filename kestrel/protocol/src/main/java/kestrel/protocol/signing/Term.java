@@ -1,7 +1,7 @@
 package kestrel.protocol.signing;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import kestrel.protocol.vote.Ballot;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +19,23 @@ public record Term(Claim claim, List<Claim> later) {
   public static final Term NONE = new Term(Claim.ZERO, List.of());
 
   public Term {
-    later = Claim.greatestOfEachRun(later).stream().filter(c -> c.isGreaterThan(claim)).toList();
-    later = later.subList(Math.max(0, later.size() - MAX_LATER), later.size());
+    later = later.isEmpty() ? List.of() : greatestAbove(claim, later);
+  }
+
+  private static List<Claim> greatestAbove(Claim least, List<Claim> claims) {
+    List<Claim> above =
+        Claim.greatestOfEachRun(claims).stream().filter(c -> c.isGreaterThan(least)).toList();
+    return above.subList(Math.max(0, above.size() - MAX_LATER), above.size());
   }
 
   /** The greatest logged claim of this run, or null. */
   public @Nullable Claim latestOf(long run) {
-    return later.stream().filter(logged -> logged.run() == run).findAny().orElse(null);
+    for (Claim logged : later) {
+      if (logged.run() == run) {
+        return logged;
+      }
+    }
+    return null;
   }
 
   /** Whether it shows that some process has asked for the key without this log. */
@@ -48,9 +58,9 @@ public record Term(Claim claim, List<Claim> later) {
 
   /** S10, S11: the greater term, and the claims of both. */
   public Term joining(Term other) {
-    return new Term(
-        other.claim.isGreaterThan(claim) ? other.claim : claim,
-        Stream.concat(later.stream(), other.later.stream()).toList());
+    List<Claim> both = new ArrayList<>(later);
+    both.addAll(other.later);
+    return new Term(other.claim.isGreaterThan(claim) ? other.claim : claim, both);
   }
 
   /**
