@@ -2,14 +2,23 @@ package kestrel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import kestrel.crypto.Hash;
+import kestrel.engine.api.Effect;
+import kestrel.engine.api.Event;
 import kestrel.protocol.block.Block;
+import kestrel.protocol.block.Header;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.Announce;
+import kestrel.protocol.wire.Blocks;
 import kestrel.protocol.wire.Feature;
+import kestrel.protocol.wire.GetBlocks;
 import kestrel.protocol.wire.HaveTransactions;
 import kestrel.protocol.wire.PeerId;
 import kestrel.protocol.wire.Ping;
+import kestrel.protocol.wire.Status;
 import kestrel.protocol.wire.WantEntries;
 import kestrel.protocol.wire.WantTransactions;
 import org.junit.jupiter.api.Test;
@@ -30,6 +39,44 @@ class NearPeersTest {
     assertThat(story.sentTo(near, Ping.class))
         .filteredOn(Ping::isAnswer)
         .containsExactly(new Ping(7, true));
+  }
+
+  @Test
+  void aFarPeerIsNotTakenForAFullLink() {
+    PeerStory behind = new PeerStory();
+    behind.sleep(100 * PeerStory.SLOT_MILLIS);
+    PeerId server = behind.peer(Feature.append("test", Feature.OURS), PeerStory.identity(1), null);
+    long roundTripMillis = 1400;
+    behind.pass(roundTripMillis);
+    behind.hear(server, new Ping(behind.sentTo(server, Ping.class).getLast().value(), true));
+    List<Blocks.Item> chain = new ArrayList<>();
+    Header tip = behind.genesis;
+    for (long slot = 1; slot <= 60; slot++) {
+      tip = behind.block(tip, slot, block.body()).header();
+      chain.addFirst(new Blocks.Item(tip, block.body(), null));
+      behind.engine.consensus().header(tip);
+    }
+    behind.hear(server, new Status(tip.id(), behind.genesis.id(), behind.firstRound));
+
+    int roundTrips = 0;
+    for (; behind.engine.consensus().head().number() < 60 && roundTrips < 30; roundTrips++) {
+      behind.pass(100);
+      List<Effect.Send> sent = behind.take(Effect.Send.class);
+      behind.pass(roundTripMillis - 100);
+      for (Effect.Send send : sent) {
+        if (send.message()
+            instanceof GetBlocks(long id, GetBlocks.DownFrom(Hash top), int count, _)) {
+          Stream<Blocks.Item> run =
+              chain.stream().dropWhile(item -> !item.header().hash().equals(top));
+          behind.hear(server, new Blocks(id, run.limit(count).toList()));
+        }
+      }
+      chain
+          .reversed()
+          .forEach(item -> behind.handle(new Event.Executed(item.header().hash(), true)));
+    }
+
+    assertThat(roundTrips).as("a window that stays at four takes fifteen").isLessThanOrEqualTo(6);
   }
 
   @Test

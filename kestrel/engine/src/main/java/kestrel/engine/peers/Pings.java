@@ -32,12 +32,15 @@ public final class Pings {
   public void advance() {
     if (timer.fires()) {
       timer.after(context.units(context.place.isFed() ? FED_PERIOD_UNITS : PERIOD_UNITS));
-      context.peers().forEach(this::ping);
+      if (context.followsVotes()) {
+        context.peers().forEach(this::ping);
+      }
     }
   }
 
+  /** A node that rests pings a new peer too, since it may have to catch up from there. */
   public void ping(Peer peer) {
-    if (peer.understands(Feature.PINGS) && context.followsVotes()) {
+    if (peer.understands(Feature.PINGS)) {
       // A peer that could guess the value could answer early, and seem near.
       long value = context.random.nextLong();
       peer.roundTrip.pinged(value, context.now());

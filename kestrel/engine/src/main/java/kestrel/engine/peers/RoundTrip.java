@@ -8,6 +8,7 @@ public final class RoundTrip {
 
   private final long[] samples = {UNKNOWN, UNKNOWN, UNKNOWN};
   private long millis = UNKNOWN;
+  private long leastMillis = UNKNOWN;
   private int answers;
 
   private boolean isOpen;
@@ -16,6 +17,11 @@ public final class RoundTrip {
 
   public boolean isKnown() {
     return millis != UNKNOWN;
+  }
+
+  /** The least on this connection, which has no part of a queue that formed later. 0 if unknown. */
+  public long leastMillis() {
+    return isKnown() ? leastMillis : 0;
   }
 
   public boolean isWithin(long limitMillis) {
@@ -44,6 +50,7 @@ public final class RoundTrip {
       isOpen = false;
       samples[answers++ % samples.length] = nowMillis - sentMillis;
       millis = Arrays.stream(samples).min().orElseThrow();
+      leastMillis = Math.min(leastMillis, millis);
     }
   }
 }

@@ -20,6 +20,9 @@ import kestrel.protocol.wire.BoundedMap;
  * closes when answers are slow, and a request is repeated only after twice the time that answers
  * have lately taken. That time is the least of several peers', so one quick peer undoes what slow
  * ones have shown. Strangers' answers set it only for strangers.
+ *
+ * <p>A far peer is late however idle the link is, and needs a wide window all the more. So an
+ * answer is quick or slow by what it took beyond the peer's round trip.
  */
 final class BodyWindow {
   /** How far bodies may run ahead of execution, which bounds what waits to be stored. */
@@ -35,6 +38,9 @@ final class BodyWindow {
 
   private static final int SLOW = 4;
   private static final int LONGEST_WAIT = 64;
+
+  /** A peer can seem as far as it likes, and a link that is full makes a new peer seem so. */
+  private static final long LONGEST_ROUND_TRIP_MILLIS = 2000;
 
   /** A request for a run of bodies. */
   static final class Flight {
@@ -57,6 +63,14 @@ final class BodyWindow {
 
     /** Since when requests have been open and no body has come. */
     long silentSinceMillis;
+
+    /** The round trip of the peer that was last asked. */
+    long roundTripMillis;
+
+    /** Since when a body could have come, had the link been idle. */
+    long lateSinceMillis() {
+      return silentSinceMillis + roundTripMillis;
+    }
   }
 
   private final PeerContext context;
@@ -72,10 +86,10 @@ final class BodyWindow {
 
   /** How far above the last executed block bodies are asked for. */
   int heights() {
-    long silentMillis =
-        context.now() - Math.max(vetted.silentSinceMillis, strangers.silentSinceMillis);
+    long lateMillis =
+        context.now() - Math.max(vetted.lateSinceMillis(), strangers.lateSinceMillis());
     boolean isWaiting = !vetted.latest.isEmpty() || !strangers.latest.isEmpty();
-    return isWaiting && silentMillis >= timeouts(SLOW) ? LEAST_HEIGHTS : heights;
+    return isWaiting && lateMillis >= timeouts(SLOW) ? LEAST_HEIGHTS : heights;
   }
 
   int bodiesPerRequest() {
@@ -94,6 +108,7 @@ final class BodyWindow {
     if (side.latest.isEmpty()) {
       side.silentSinceMillis = context.now();
     }
+    side.roundTripMillis = roundTripOf(peer);
     Flight flight = new Flight(peer, context.now());
     run.forEach(header -> side.latest.put(header.hash(), flight));
     return flight;
@@ -109,9 +124,10 @@ final class BodyWindow {
     Side side = sideOf(flight.peer);
     side.silentSinceMillis = context.now();
     side.deliveries.putLast(flight.peer, new Delivery(tookMillis, context.now()));
-    if (tookMillis < timeouts(QUICK)) {
+    long queuedMillis = tookMillis - roundTripOf(flight.peer);
+    if (queuedMillis < timeouts(QUICK)) {
       heights = Math.min(heights + 2 * bodies, MOST_HEIGHTS);
-    } else if (tookMillis >= timeouts(SLOW)) {
+    } else if (queuedMillis >= timeouts(SLOW)) {
       heights = Math.max(heights / 2, LEAST_HEIGHTS);
     }
   }
@@ -141,6 +157,10 @@ final class BodyWindow {
       timer.at(dueMillis);
     }
     return context.now() < dueMillis;
+  }
+
+  private static long roundTripOf(Peer peer) {
+    return Math.min(peer.roundTrip.leastMillis(), LONGEST_ROUND_TRIP_MILLIS);
   }
 
   private Side sideOf(Peer peer) {
