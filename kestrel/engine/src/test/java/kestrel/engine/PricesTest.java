@@ -158,7 +158,8 @@ class PricesTest {
 
     assertThat(bench.take(Effect.Store.class)).isEmpty();
     assertThat(bench.sentTo(other, Announce.class)).isEmpty();
-    assertThat(bench.engine.consensus().missingBodies()).containsExactly(bomb.header());
+    assertThat(bench.engine.consensus().missingBodies(Long.MAX_VALUE))
+        .containsExactly(bomb.header());
   }
 
   @Test

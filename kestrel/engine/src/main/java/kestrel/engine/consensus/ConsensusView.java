@@ -243,10 +243,10 @@ public abstract sealed class ConsensusView implements SyncView permits Consensus
     return parts.placement.needed().contains(block);
   }
 
-  /** N6: live blocks whose bodies are wanted, parents first. */
+  /** N6: live blocks up to this number whose bodies are wanted, parents first. */
   @Override
-  public List<Header> missingBodies() {
-    return parts.bodies.all().stream().map(block -> block.header).toList();
+  public List<Header> missingBodies(long highest) {
+    return parts.bodies.upTo(highest).stream().map(block -> block.header).toList();
   }
 
   @Override

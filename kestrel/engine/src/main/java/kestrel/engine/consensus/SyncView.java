@@ -43,7 +43,7 @@ public interface SyncView {
 
   @Nullable Hash soughtBelowCheckpoint();
 
-  List<Header> missingBodies();
+  List<Header> missingBodies(long highest);
 
   boolean wantsBody(Hash hash);
 }

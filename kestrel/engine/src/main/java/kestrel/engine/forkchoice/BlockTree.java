@@ -36,6 +36,10 @@ public final class BlockTree {
   private final Map<Long, List<LiveBlock>> bySlot = new HashMap<>();
   private final NavigableSet<LiveBlock> validTips = new TreeSet<>(LiveBlock.BEST_FIRST);
   private final Set<LiveBlock> bodiless = new LinkedHashSet<>();
+
+  /** Those of them that came beyond their authors' allowances (F10). */
+  private final Set<LiveBlock> surplus = new LinkedHashSet<>();
+
   private final List<LiveBlock> changeBlocks = new ArrayList<>();
   private final Set<LiveBlock> executable = new LinkedHashSet<>();
 
@@ -146,8 +150,12 @@ public final class BlockTree {
     return bySlot.getOrDefault(slot, List.of());
   }
 
-  public Collection<LiveBlock> bodiless() {
+  Collection<LiveBlock> bodiless() {
     return bodiless;
+  }
+
+  Collection<LiveBlock> surplus() {
+    return surplus;
   }
 
   /** The live ones. */
@@ -178,9 +186,10 @@ public final class BlockTree {
     return version;
   }
 
-  LiveBlock add(Header header, LiveBlock parent) {
+  LiveBlock add(Header header, LiveBlock parent, boolean isSurplus) {
     LiveBlock block = new LiveBlock(header, parent.nextAuthors);
     block.linkTo(parent);
+    block.isSurplus = isSurplus;
     block.rejected = parent.rejected;
     block.freshness = Math.max(parent.freshness, freshness.generationOf(header));
     parent.children.add(block);
@@ -193,6 +202,7 @@ public final class BlockTree {
     block.status = BlockStatus.WHOLE;
     block.wholeMillis = clock.timerMillis();
     bodiless.remove(block);
+    surplus.remove(block);
     countBody(block, 1);
     if (block.parent().isValid()) {
       executable.add(block);
@@ -242,6 +252,7 @@ public final class BlockTree {
     bySlot.clear();
     validTips.clear();
     bodiless.clear();
+    surplus.clear();
     unexecuted.clear();
     changeBlocks.clear();
     hasRejected = false;
@@ -335,6 +346,9 @@ public final class BlockTree {
     countBody(block, 1);
     if (block.status == BlockStatus.HEADER) {
       bodiless.add(block);
+      if (block.isSurplus) {
+        surplus.add(block);
+      }
     } else if (block.isValid()) {
       validTips.remove(block.parent());
       validTips.add(block);

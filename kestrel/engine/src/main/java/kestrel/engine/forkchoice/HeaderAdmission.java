@@ -364,9 +364,8 @@ public final class HeaderAdmission {
     int earlier = noteRivals(header, parent);
     boolean whole = waiting.isWhole(header);
     waiting.remove(header);
-    LiveBlock block = tree.add(header, parent);
+    LiveBlock block = tree.add(header, parent, earlier >= limits.blocksPerAuthor());
     block.isRival = earlier > 0;
-    block.isSurplus = earlier >= limits.blocksPerAuthor();
     waiting.lookAgain(waiting.childrenOf(header.hash()));
     if (whole) {
       receiveBody(header.hash());

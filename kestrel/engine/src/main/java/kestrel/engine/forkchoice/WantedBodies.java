@@ -38,8 +38,10 @@ public final class WantedBodies {
   }
 
   /** Parents first. */
-  public List<LiveBlock> all() {
-    return tree.bodiless().stream().filter(this::contains).toList();
+  public List<LiveBlock> upTo(long number) {
+    return tree.bodiless().stream()
+        .filter(block -> block.number() <= number && contains(block))
+        .toList();
   }
 
   public boolean contains(LiveBlock block) {
@@ -73,11 +75,11 @@ public final class WantedBodies {
    * nothing can vouch for a block that changes the set.
    */
   public void giveSurplusBlocksTheirTurns() {
-    if (clock.timerMillis() < nextTurnMillis) {
+    if (tree.surplus().isEmpty() || clock.timerMillis() < nextTurnMillis) {
       return;
     }
     List<LiveBlock> waiting =
-        tree.bodiless().stream()
+        tree.surplus().stream()
             .filter(block -> block.isSurplus && block.parent().isValid() && couldMoveHead(block))
             .toList();
     if (!waiting.isEmpty()) {

@@ -71,6 +71,15 @@ final class BlockFetch {
     fetchBodies(intake.executedNumber(justifiedNumber));
   }
 
+  boolean lacksBodies(long justifiedNumber) {
+    return !bodiesInReach(intake.executedNumber(justifiedNumber)).isEmpty();
+  }
+
+  /** Headers may be thousands ahead, and those that no window could reach are not looked at. */
+  private List<Header> bodiesInReach(long executed) {
+    return chain.missingBodies(executed + BodyWindow.MOST_HEIGHTS);
+  }
+
   private void fetchHeaders() {
     if (headerLookups.isEmpty() && chain.missingHeaders().isEmpty()) {
       return;
@@ -155,12 +164,12 @@ final class BlockFetch {
     long horizon = executed - executed % window.bodiesPerRequest() + window.heights();
     List<Header> missing = new ArrayList<>();
     Map<Hash, Header> children = new HashMap<>();
-    List<Header> all = chain.missingBodies();
+    List<Header> all = bodiesInReach(executed);
     // A long fork lies wholly below the horizon, so its own depth must fit the window too.
     Map<Hash, Integer> depths = new HashMap<>();
     all.forEach(
         header -> depths.put(header.hash(), depths.getOrDefault(header.parentHash(), 0) + 1));
-    for (Header header : bodiesInTurn(all, executed + BodyWindow.MOST_HEIGHTS)) {
+    for (Header header : bodiesInTurn(all)) {
       if (header.hasEmptyBody()) {
         intake.body(new Block(header, Body.EMPTY));
       } else if (header.number() <= horizon
@@ -184,9 +193,7 @@ final class BlockFetch {
    * In a long stall faulty authors can pile up blocks whose bodies never come. Then the old ones
    * that nobody backs take turns, for U each, so that none is left out for good (N14).
    */
-  private List<Header> bodiesInTurn(List<Header> missing, long horizon) {
-    List<Header> all = new ArrayList<>(missing);
-    all.removeIf(header -> header.number() > horizon);
+  private List<Header> bodiesInTurn(List<Header> all) {
     long turns = Math.ceilDiv(all.size(), BODIES_PER_TURN);
     long unit = context.unit();
     Set<Header> newest = turns == 1 ? Set.of() : lastWanted(all);
@@ -195,7 +202,6 @@ final class BlockFetch {
     List<Header> inTurn = new ArrayList<>();
     for (Header header : all) {
       if (turns == 1 || chain.isRecent(header) || chain.isBacked(header.hash())) {
-
         urgent.add(header);
       } else if (newest.contains(header)) {
         beforeTurn.add(header);

@@ -152,7 +152,7 @@ public final class Sync {
 
   private boolean isFetching() {
     return fetch.lookups() > 0
-        || !context.chain.missingBodies().isEmpty()
+        || fetch.lacksBodies(justifications.provedNumber())
         || !context.chain.missingHeaders().isEmpty();
   }
 

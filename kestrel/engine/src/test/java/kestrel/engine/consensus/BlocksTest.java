@@ -120,7 +120,7 @@ class BlocksTest {
 
     story.headerOnly(parent);
     assertThat(story.node.missingHeaders()).isEmpty();
-    assertThat(story.node.missingBodies()).containsExactly(parent);
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).containsExactly(parent);
 
     story.valid(parent);
     assertThat(story.node.head()).isEqualTo(orphan);
@@ -239,10 +239,10 @@ class BlocksTest {
     Header first = story.headerOnly(story.block(story.genesis, 50));
     Header second = story.headerOnly(story.block(first, 51));
     story.prevote(second, 1);
-    assertThat(story.node.missingBodies()).isEmpty();
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).isEmpty();
 
     story.prevote(first, 2);
-    assertThat(story.node.missingBodies()).containsExactly(first);
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).containsExactly(first);
   }
 
   @Test

@@ -77,11 +77,11 @@ class LongStallTest {
     Header child = story.headerOnly(story.block(parent, 21));
     Header backed = story.headerOnly(story.block(parent, 22));
     story.prevote(backed, 1, 2);
-    assertThat(story.node.missingBodies()).containsExactly(missing, parent, backed);
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).containsExactly(missing, parent, backed);
 
     story.valid(parent);
 
-    assertThat(story.node.missingBodies()).containsExactly(missing, child, backed);
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).containsExactly(missing, child, backed);
   }
 
   @Test
@@ -291,10 +291,10 @@ class LongStallTest {
       story.node.header(chain.getLast());
     }
     story.valid(chain.get(1));
-    assertThat(story.node.missingBodies()).endsWith(chain.get(2048));
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).endsWith(chain.get(2048));
 
     story.finalizeBy(chain.get(1), 0, 1, 2);
-    assertThat(story.node.missingBodies()).endsWith(chain.get(2049));
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).endsWith(chain.get(2049));
   }
 
   @Test

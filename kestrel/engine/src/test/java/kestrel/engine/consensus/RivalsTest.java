@@ -20,10 +20,10 @@ class RivalsTest {
   void aSurplusBodyIsWantedOnceAnHonestMemberBacksIt() {
     Story story = new Story(ONE_EACH, 4);
     Header surplus = surplusBehindTheHead(story);
-    assertThat(story.node.missingBodies()).isEmpty();
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).isEmpty();
 
     story.prevote(story.headerOnly(story.block(surplus, 9)), 1);
-    assertThat(story.node.missingBodies()).containsExactly(surplus);
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).containsExactly(surplus);
   }
 
   @Test
@@ -46,10 +46,10 @@ class RivalsTest {
     Header upper = story.headerOnly(story.block(lower, 2));
     story.atSlot(3);
     Header tip = story.headerOnly(story.block(upper, 3));
-    assertThat(story.node.missingBodies()).containsExactly(lower, tip);
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).containsExactly(lower, tip);
 
     story.rejected(lower);
-    assertThat(story.node.missingBodies()).isEmpty();
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).isEmpty();
   }
 
   @Test
@@ -61,10 +61,10 @@ class RivalsTest {
         Stream.generate(() -> story.headerOnly(story.block(story.genesis, 1))).limit(4).toList();
     IntStream.range(0, 3).forEach(member -> story.prevote(rivals.get(member), member));
     Header child = story.headerOnly(story.block(rivals.get(3), 2));
-    assertThat(story.node.missingBodies()).containsExactly(rivals.get(0), child);
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).containsExactly(rivals.get(0), child);
 
     story.at(Story.PARAMS.slotStartMillis(2) + Story.PARAMS.gossipMillis());
-    assertThat(story.node.missingBodies())
+    assertThat(story.node.missingBodies(Long.MAX_VALUE))
         .containsExactly(rivals.get(0), rivals.get(1), rivals.get(3), child);
   }
 

@@ -67,7 +67,7 @@ class TreeTest {
 
     assertThat(story.node.head()).isEqualTo(first);
     assertThat(story.node.announcedSets()).isEmpty();
-    assertThat(story.node.missingBodies()).isEmpty();
+    assertThat(story.node.missingBodies(Long.MAX_VALUE)).isEmpty();
     assertThat(story.node.liveAndDeadHeaders()).containsExactly(longer);
     assertThat(story.node.headChainAt(2)).isNull();
     assertThat(story.node.authorsAfter(first.hash())).isEqualTo(story.set);
