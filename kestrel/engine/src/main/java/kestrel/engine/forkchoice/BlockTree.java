@@ -9,10 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.engine.api.BlockStatus;
 import kestrel.protocol.block.BlockId;
@@ -35,7 +38,9 @@ public final class BlockTree {
 
   private final Map<Long, List<LiveBlock>> bySlot = new HashMap<>();
   private final NavigableSet<LiveBlock> validTips = new TreeSet<>(LiveBlock.BEST_FIRST);
-  private final Set<LiveBlock> bodiless = new LinkedHashSet<>();
+
+  /** By number. */
+  private final NavigableMap<Long, Set<LiveBlock>> bodiless = new TreeMap<>();
 
   /** Those of them that came beyond their authors' allowances (F10). */
   private final Set<LiveBlock> surplus = new LinkedHashSet<>();
@@ -150,8 +155,9 @@ public final class BlockTree {
     return bySlot.getOrDefault(slot, List.of());
   }
 
-  Collection<LiveBlock> bodiless() {
-    return bodiless;
+  /** Lowest first. */
+  Stream<LiveBlock> bodilessUpTo(long number) {
+    return bodiless.headMap(number, true).values().stream().flatMap(Set::stream);
   }
 
   Collection<LiveBlock> surplus() {
@@ -201,7 +207,8 @@ public final class BlockTree {
   void makeWhole(LiveBlock block) {
     block.status = BlockStatus.WHOLE;
     block.wholeMillis = clock.timerMillis();
-    bodiless.remove(block);
+    bodiless.computeIfPresent(
+        block.number(), (_, same) -> same.remove(block) && same.isEmpty() ? null : same);
     surplus.remove(block);
     countBody(block, 1);
     if (block.parent().isValid()) {
@@ -345,7 +352,7 @@ public final class BlockTree {
     hasRejected |= block.rejected != null;
     countBody(block, 1);
     if (block.status == BlockStatus.HEADER) {
-      bodiless.add(block);
+      bodiless.computeIfAbsent(block.number(), _ -> new LinkedHashSet<>()).add(block);
       if (block.isSurplus) {
         surplus.add(block);
       }

@@ -39,9 +39,7 @@ public final class WantedBodies {
 
   /** Parents first. */
   public List<LiveBlock> upTo(long number) {
-    return tree.bodiless().stream()
-        .filter(block -> block.number() <= number && contains(block))
-        .toList();
+    return tree.bodilessUpTo(number).filter(this::contains).toList();
   }
 
   public boolean contains(LiveBlock block) {
