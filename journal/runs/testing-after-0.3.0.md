@@ -6,12 +6,12 @@ Testers who wrote none of the code ran both clients as separate processes, on th
 
 Seeds 101 to 107 had 349,000 transactions, with all three schemes, slow links, pruning, and twice 600 keys. Their checker found no loss, fork or second signature. They had no upgrades, power cuts or wrong clocks, and judged only some of the promises from P500 on.
 
-The cores were saturated, and no run was repeated. These are not traced:
+The cores were saturated, and no run was repeated. Only the first two have been traced:
 
 | What | Lead |
 |---|---|
-| An emptied Kestrel had 62 of 8,486 blocks after 80 s, with slots of 80 ms | `WantedBodies` and `BlockFetch` walk every header that lacks a body, for each header taken |
-| Two Kestrels missed the deadline to catch up, over links of 250 to 1,100 ms. In a directed run with a round trip of 1.4 s, Kestrel took 17 s and Ordo 4 | `BodyWindow` seems to take delay for a lack of bandwidth |
+| An emptied Kestrel had 62 of 8,486 blocks after 80 s, with slots of 80 ms | [`catching-up-walks-every-header`](../bugs/fixed/catching-up-walks-every-header.md) |
+| Two Kestrels missed the deadline to catch up, over links of 250 to 1,100 ms. In a directed run with a round trip of 1.4 s, Kestrel took 17 s and Ordo 4 | [`far-peers-close-the-window`](../bugs/fixed/far-peers-close-the-window.md) |
 | Ordo missed P158 82 times, by a second or two where printed, and P537 once | None |
 | Nonces took up to 11 s while a peer ran `kestrel join` | That command greets with features that it may not serve |
 | A payment behind a gap was not listed, once, just after a split | None |

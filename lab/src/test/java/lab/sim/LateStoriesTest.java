@@ -38,7 +38,8 @@ class LateStoriesTest {
       Dice dice = new Dice(1, number);
       try {
         switch (name) {
-          case "led sets" -> restartALedChainWithSetsWaiting(dice);
+          case "led sets" -> restartWithSetsWaiting(ledChain(dice, 2), 3);
+          case "many led sets" -> restartWithSetsWaiting(inHalves(ledChain(dice, 1)), 6);
           case "wrong ghost" -> strike(pairs(dice, FAST, 4, 4, 0, Quirk.WRONG_GHOST));
           case "deaf" -> strike(pairs(dice, FAST, 2, 4, 2, Quirk.DEAF));
           case "passing key" -> strikeAsAKeyResumes(pairs(dice, FULL, 2, 2, 0, Quirk.WRONG_GHOST));
@@ -82,17 +83,30 @@ class LateStoriesTest {
       new OneBug(world, new Run(world, 0)).play();
     }
 
+    private static World ledChain(Dice dice, int changeEvery) {
+      return new World(
+          dice, scenario(FAST, sound(4), 2, changeEvery, List.of(Fault.WRONG_CLOCKS)), null);
+    }
+
+    /** Every other set is one of two halves in turn, whose keys the sets between may not need. */
+    private static World inHalves(World world) {
+      List<Key> keys = world.seeds.stream().map(Signer::keyOf).toList();
+      for (int turn = 1; turn < 60; turn++) {
+        ((DrawnSets) world.rules)
+            .stage(2L * turn, List.of(keys.get(turn % 2), keys.get(turn % 2 + 2)));
+      }
+      return world;
+    }
+
     /** Half of the members stop for a while, so that change blocks wait. Then all restart. */
-    private static void restartALedChainWithSetsWaiting(Dice dice) {
-      World world =
-          new World(dice, scenario(FAST, sound(4), 2, 2, List.of(Fault.WRONG_CLOCKS)), null);
+    private static void restartWithSetsWaiting(World world, int stoppedSlots) {
       world.isHealed = true;
       Run run = new Run(world, 0);
       world.machines.forEach(each -> each.wrongByMillis = 3_600_000);
       run.boot();
       world.agenda.runUntil(world.slots(20) + world.dice.nextInt(2000));
       world.machines.subList(0, 2).forEach(each -> requireNonNull(each.process).kill());
-      world.agenda.runUntil(world.agenda.now() + world.slots(3));
+      world.agenda.runUntil(world.agenda.now() + world.slots(stoppedSlots));
       world.machines.subList(2, 4).forEach(each -> requireNonNull(each.process).kill());
       world.machines.forEach(each -> each.wrongByMillis = 0);
       world.machines.forEach(world::start);
@@ -152,6 +166,12 @@ class LateStoriesTest {
   @Test
   void finalityIsBackInTimeThoughSetsHavePiledUpInTheFuture() {
     assertKept("led sets");
+  }
+
+  @Test
+  @KnownBug(value = "piled-sets-slow-a-restart", failsWith = "finality is back within 10 slots")
+  void soItIsIfTheyAreManyAndHaveFewMembersInCommon() {
+    assertKept("many led sets");
   }
 
   @Test
