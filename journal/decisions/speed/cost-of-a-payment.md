@@ -125,3 +125,8 @@ On the benchmark machine it then [kept the rate in all three runs](../../runs/be
 | Merge 24 tables at once | About 100, measured above | A search for an unknown hash reads three times the filters |
 | Write the indexes with no log | About 80, by count | After a crash the index by nonce needs states that may have been pruned |
 | Write the upper branches only now and then | [Up to 400](rows-as-patches.md), by count | It changes what is stored |
+
+## After 0.3.0's mends
+
+One profile of `bench member` at `1b706064e`, on crowded cores, was as flat: `consensus` 23%, admitting 15%, trials 10%, the sockets 9% and votes' signatures 8%. The door's new weighing of a payment was 1.1%.
+On [21 hosts](../../runs/fast-preset-on-many-machines.md#after-030) `consensus` and the sockets took 0.42 cores at 1,000 a second and 0.43 at 4,000, so they are paid for messages. We changed nothing for that.
