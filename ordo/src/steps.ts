@@ -16,6 +16,10 @@ const USUAL_REST_MILLIS = 32;
 /** A job that seems longer was probably paused with the process, which is not its origin's doing. */
 const MAX_CHARGE_MILLIS = 1000;
 
+const LONGEST_SLICE_MILLIS = 128;
+/** So many turns of the event loop make up their usual length. */
+const AVERAGED_TURNS = 8;
+
 const YIELDING_FRACTION = 1 / 16;
 /** Everyone waits out the rest that follows a slice, and it is then fifteen times as long. */
 const YIELDING_SLICE_MILLIS = 1;
@@ -135,6 +139,12 @@ export class Share {
   private freeUntilMillis = 0;
   private isYielding = false;
   private endRest?: () => void;
+  /**
+   * Sliced work gets one slice in each turn of the event loop, which is a small share where turns are
+   * long. With this a slice is as long as a usual turn. That doubles the turns, so no voter can afford it.
+   */
+  matchesTurns = false;
+  private turnMillis = 0;
 
   constructor(
     private readonly fraction: number,
@@ -159,7 +169,13 @@ export class Share {
   }
 
   get sliceMillis(): number {
-    return this.isYielding ? YIELDING_SLICE_MILLIS : SLICE_MILLIS;
+    if (this.isYielding) return YIELDING_SLICE_MILLIS;
+    return Math.max(SLICE_MILLIS, this.matchesTurns ? this.turnMillis : 0);
+  }
+
+  /** How long all else took between two slices. */
+  noteTurn(millis: number): void {
+    this.turnMillis += (Math.min(millis, LONGEST_SLICE_MILLIS) - this.turnMillis) / AVERAGED_TURNS;
   }
 
   /** For work that could not be a job. */
@@ -206,7 +222,9 @@ export const SHARES = {
 
 export async function inSlices<T>(steps: Steps<T>, share?: Share, origin?: string): Promise<T> {
   for (;;) {
+    const pausedMillis = performance.now();
     await breathe();
+    share?.noteTurn(performance.now() - pausedMillis);
     const step = share
       ? await new Promise<Step<T>>((resolve) =>
           share.run(() => resolve(slice(steps, share.sliceMillis)), origin),

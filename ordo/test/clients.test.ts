@@ -49,6 +49,21 @@ test("a flood that reads no answers shuts nobody out, and leaves nothing behind"
   await until("its room is free", () => client.clients.aheadBytes === 0);
 });
 
+test("a postponed call goes on before the requests that came after it, and those are counted", async (context) => {
+  const connect = serving(context);
+  const { client } = connect(0);
+  for (let count = 0; count < 1000; count++) client.takeRequest(1, (function* () {})());
+  for (const other of [connect(0), connect(0)]) other.client.takeRequest(1, (function* () {})());
+  const unbegun = await client.takeAgain(
+    (function* () {
+      return client.unbegun.count;
+    })(),
+  );
+  assert.equal(unbegun, 1002);
+  client.socket.destroy();
+  await until("none is counted", () => client.unbegun.count === 0);
+});
+
 /** A client whose time to read what it was sent is over. */
 function overdue(connect: ReturnType<typeof serving>) {
   const { client } = connect(0);

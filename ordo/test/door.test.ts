@@ -32,8 +32,8 @@ function start(context: TestContext) {
   let senders = 0;
 
   /** Gives whether the door let it pass. */
-  function send(text: string, address = "flood", queuedMillis = 0): boolean {
-    if (door.refusal(transaction(text), address, queuedMillis)) return false;
+  function send(text: string, address = "flood", millis = 0, others = 0): boolean {
+    if (door.refusal(transaction(text), address, { millis, others })) return false;
     const isNew = !accepted.table.byHash.has(hashOf(transaction(text)));
     if (!toy.accept(text, address) && isNew)
       door.noteTaken(
@@ -266,6 +266,26 @@ test("a node whose own queue is long refuses with no backlog, but not a light us
   assert.equal(fresh(300).filter((it) => send(it, "shop", 5000)).length, 16);
   const passed = [1000, 1001, 126].map((millis, it) => send(`a${it} 0`, "flood", millis));
   assert.deepEqual([passed, send("till 0", "till", 5000)], [[true, false, true], true]);
+});
+
+test("late requests of which none is valid are refused unvalidated, once their address has 16 more", async (context) => {
+  const { fresh, send, carry, validated } = start(context);
+  await carry(1, 1);
+  const expired = (others: number) =>
+    fresh(300).filter((it) => send(`${it} 0 1`, "wallets", 20_000, others)).length;
+  assert.deepEqual([expired(15), expired(16), validated.length], [300, 0, 300]);
+});
+
+test("a payment behind a gap gives its address no age", async (context) => {
+  const { flood, submit, fresh, send, include, finalize, carry } = start(context);
+  assert.ok(send("gap 1", "shop"));
+  await carry(8, 1);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(9000));
+  assert.equal(flood(4000, "shop"), 8 * 400 - 1);
 });
 
 test("while it is crowded, a request is late after a quarter of T", async (context) => {

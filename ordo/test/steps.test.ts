@@ -85,3 +85,30 @@ test("a step that the machine held up is paid for by several short rests", async
   assert.ok(Math.max(...rests) <= 32, `it rested for ${Math.max(...rests)} ms`);
   assert.ok(now > 16 * 306, `309 ms of work took only ${now}`);
 });
+
+test("where all else takes 60 ms of each turn, work that matches turns gets half of the thread", async (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "setTimeout", (end: () => void) => end());
+  async function shareOfThread(matchesTurns: boolean, isYielding = false): Promise<string> {
+    const share = Object.assign(new Share(3 / 4), { matchesTurns });
+    share.giveWay(isYielding);
+    function* working(): Steps<void> {
+      for (let step = 0; step < 8000; step++) yield void (now += 1);
+    }
+    const startMillis = now;
+    let next = setImmediate(function others() {
+      now += 60;
+      next = setImmediate(others);
+    });
+    await inSlices(working(), share);
+    clearImmediate(next);
+    return (8000 / (now - startMillis)).toFixed(1);
+  }
+  const shares = [
+    await shareOfThread(true),
+    await shareOfThread(false),
+    await shareOfThread(true, true),
+  ];
+  assert.deepEqual(shares, ["0.5", "0.1", "0.0"]);
+});

@@ -238,6 +238,7 @@ export class Node extends Core {
   }
 
   private giveWay(isPressed: boolean): void {
+    SHARES.clients.matchesTurns = this.consensus.signers.length === 0;
     for (const share of [SHARES.clients, SHARES.pool, SHARES.pruning]) share.giveWay(isPressed);
   }
 

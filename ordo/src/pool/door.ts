@@ -38,6 +38,9 @@ type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "
   accepted: EventEmitter<KeptEvents> & { table: Table };
 };
 
+/** How long a request has lain in a long queue, and how many more of its address's still do. */
+export type Delay = { readonly millis: number; readonly others: number };
+
 export class Door {
   private readonly paces: Paces;
   private readonly sources = new WeakMap<Kept, Queued & { address: string }>();
@@ -64,10 +67,10 @@ export class Door {
     });
   }
 
-  /** Gives how long to wait, if it is refused. Its request has lain in a long queue for `queuedMillis`. */
-  refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
+  /** Gives how long to wait, if it is refused. */
+  refusal(transaction: Transaction, address: string, delay?: Delay): number | undefined {
     this.closeLastRequest();
-    if (this.hasTimeFor(transaction, address, queuedMillis) || this.isExempt(transaction))
+    if (this.hasTimeFor(transaction, address, delay) || this.isExempt(transaction))
       return undefined;
     this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
     // Those who were refused together should not return together.
@@ -76,13 +79,15 @@ export class Door {
 
   /** For the one that has just passed, if it was not kept before that address sent it. */
   noteTaken(kept: Kept, transaction: Transaction, address: string): void {
-    const places = this.node.pool.placesOf(kept.hash, transaction);
-    const source = { address, places, since: this.node.told.head.number };
+    const { pool, told } = this.node;
+    // One behind a gap has no age, or the refusal that made the gap would cause the next.
+    const since = pool.status(kept.hash) === "future" ? Infinity : told.head.number;
+    const source = { address, places: pool.placesOf(kept.hash, transaction), since };
     const queue = this.waiting.get(address) ?? new Queue();
     queue.count(source, 1);
     this.waiting.set(address, queue);
     this.sources.set(kept, source);
-    this.takenPlaces += places;
+    this.takenPlaces += source.places;
   }
 
   /** Within the last U, so that work done ahead for its next would likely be wasted. */
@@ -92,19 +97,16 @@ export class Door {
   }
 
   /** The guide's five lines. */
-  private hasTimeFor(transaction: Transaction, address: string, queuedMillis: number): boolean {
-    const { T, U } = this.node.consensus.slots;
+  private hasTimeFor(transaction: Transaction, address: string, delay?: Delay): boolean {
     const { isBacklogLong } = this;
     if (isBacklogLong) this.longMillis = performance.now();
-    const { isCrowded } = this;
     const own = this.waiting.get(address);
     const isLight = !own || (this.waiting.size <= FEW_ADDRESSES && own.places < SHORT_RUN);
     if (this.isEraTooShort(transaction)) return false;
+    if (delay && this.isLate(delay, isLight) && !this.hasTimeForLate()) return false;
     const { areExpiringLong } = this;
     if (isLight) return !areExpiringLong || this.takenPlaces < this.littlePlaces;
     if (areExpiringLong && this.takenPlaces >= this.littlePlaces / 2) return false;
-    // This node's own intake is then the limit, and no backlog would show it.
-    if (queuedMillis > (isCrowded ? T / 4 : U) && !this.hasTimeForLate()) return false;
     if (!isBacklogLong && !areExpiringLong) return true;
     return this.waitMillis(own, own.places, this.paces.ofAddress(address)) < this.millisOf(SOON);
   }
@@ -151,6 +153,15 @@ export class Door {
     const era = neededBlocks > 0 && chain.eraOf(transaction);
     if (!era || told.head.number < era.phase) return false;
     return era.period - 1 - ((told.head.number - era.phase) % era.period) < neededBlocks;
+  }
+
+  /**
+   * This node's own intake is then the limit, and no backlog would show it. Requests count as waiting,
+   * or an address whose payments have all expired in that queue would stay light, and keep it long.
+   */
+  private isLate({ millis, others }: Delay, isLight: boolean): boolean {
+    const { T, U } = this.node.consensus.slots;
+    return (!isLight || others >= SHORT_RUN) && millis > (this.isCrowded ? T / 4 : U);
   }
 
   /** Where refusing is too slow to drain the queue, all requests are late, and none would pass. */

@@ -57,6 +57,8 @@ export class Client {
   readonly presence = new Presence();
   /** Shared by the clients of one origin. */
   turns = new FairQueue(REMEMBERED_CONNECTIONS);
+  /** So is this count of their requests that wait. */
+  unbegun = { count: 0 };
   /** Of its jobs, and of answers and notices that wait (R5). */
   keptBytes = 0;
   /** The part of that which is requests not yet begun. */
@@ -73,6 +75,8 @@ export class Client {
   private current?: Job;
   /** These go first, so that none tells of an earlier state than an answer has. */
   private readonly notifications: Job[] = [];
+  /** Calls that were postponed. They have waited for their turns once already. */
+  private readonly resumed: Job[] = [];
   private readonly requests: Job[] = [];
   /** What can be begun for the last of those, ahead of their turns. */
   private readonly preparations: { job: Job; prepare(): void }[] = [];
@@ -119,13 +123,13 @@ export class Client {
     this.enqueue(this.requests, bytes, work, prepare);
   }
 
-  /** For a call that was postponed. It waits its turn again. */
+  /** For a call that was postponed. */
   takeAgain<T>(work: Work<T>): Promise<T> {
     return new Promise((resolve) => {
       function* resolving() {
         resolve(yield* work);
       }
-      this.enqueue(this.requests, 0, resolving());
+      this.enqueue(this.resumed, 0, resolving());
     });
   }
 
@@ -149,14 +153,20 @@ export class Client {
     const job = { bytes: 0, work };
     queue.push(job);
     if (prepare) this.preparations.push({ job, prepare });
-    if (queue === this.requests) this.readAhead(JOB_BYTES + bytes);
+    if (queue === this.requests) this.readAhead(1, JOB_BYTES + bytes);
     this.charge(job, JOB_BYTES + bytes);
     this.clients.schedule(this);
   }
 
-  private readAhead(bytes: number): void {
+  private readAhead(count: number, bytes: number): void {
+    this.unbegun.count += count;
     this.aheadBytes += bytes;
     this.clients.aheadBytes += bytes;
+  }
+
+  end(): void {
+    this.presence.end();
+    this.readAhead(-this.requests.length, -this.aheadBytes);
   }
 
   /** One with no request waiting is always read, so that no flood can shut it out. */
@@ -167,7 +177,7 @@ export class Client {
 
   private nextRequest(): Job | undefined {
     const job = this.requests.shift();
-    if (job) this.readAhead(-job.bytes);
+    if (job) this.readAhead(-1, -job.bytes);
     return job;
   }
 
@@ -188,7 +198,8 @@ export class Client {
 
   private work(): boolean {
     if (this.socket.destroyed || this.readByMillis) return false;
-    const job = (this.current ??= this.notifications.shift() ?? this.nextRequest());
+    const job = (this.current ??=
+      this.notifications.shift() ?? this.resumed.shift() ?? this.nextRequest());
     if (!job) return false;
     if (this.preparations[0]?.job === job) this.preparations.shift();
     this.prepareOne();
@@ -236,12 +247,11 @@ export class Clients {
   add(socket: Socket): Client {
     const client = new Client(socket, this);
     const neighbour = [...this.all.values()].find(({ origin }) => origin === client.origin);
-    if (neighbour) client.turns = neighbour.turns;
+    if (neighbour) [client.turns, client.unbegun] = [neighbour.turns, neighbour.unbegun];
     this.all.set(client.intake, client);
     socket.on("close", () => {
       this.all.delete(client.intake);
-      client.presence.end();
-      this.aheadBytes -= client.aheadBytes;
+      client.end();
     });
     if (this.all.size > this.maxConnections) {
       this.all.delete(largestCrowd(this.all.values()).at(-1)!.intake.destroy());

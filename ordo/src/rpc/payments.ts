@@ -5,6 +5,7 @@ import { hasThreads } from "../core/checks.js";
 import { Transaction, type Header } from "../core/codec/block.js";
 import { toHex, tryDecode } from "../core/codec/scale.js";
 import type { Node } from "../node/node.js";
+import type { Delay } from "../pool/door.js";
 import { asWork, type Work } from "./clients.js";
 import { asAccount, asBytes, asNumber, RpcError } from "./params.js";
 import type { Presence } from "./presence.js";
@@ -59,8 +60,8 @@ export interface Attempt {
   readonly client: { readonly presence: Presence };
   /** Set if it has waited already. */
   readonly postponed?: Postponed;
-  /** For how long its request waited for its first turn, if many others still wait. */
-  queuedMillis?: number;
+  /** Before its request's first turn. */
+  delay?: Delay;
   /** A parameter whose signature other threads have been given to check. */
   foreseen?: { param: string; transaction: Transaction };
 }
@@ -92,7 +93,7 @@ export function submit(node: Node, attempt: Attempt, param: unknown) {
       : tryDecode(Transaction, asBytes(param));
   if (!transaction) throw invalid(node, "malformed", undefined, attempt);
   const { accepted, door, seeking } = node;
-  const retryMillis = door?.refusal(transaction, origin, attempt.queuedMillis);
+  const retryMillis = door?.refusal(transaction, origin, attempt.delay);
   if (retryMillis) throw new RpcError("full", { reason: BUSY, retry_after_millis: retryMillis });
   const isAlone = !seeking.isSufficient && seeking.candidates.length === 0;
   const taken = accepted.accept(transaction, { origin, isOwn: true, isAlone });

@@ -273,7 +273,10 @@ class Listener {
   }
 
   private *answering(chunks: Buffer[], send: (answer?: string) => void, caller: Caller) {
-    caller.queuedMillis = this.clients.hasLongQueue ? performance.now() - caller.cameMillis : 0;
+    if (this.clients.hasLongQueue) {
+      const millis = performance.now() - caller.cameMillis;
+      caller.delay = { millis, others: caller.client.unbegun.count };
+    }
     const reply = new Reply(caller.client);
     const answer = yield* this.handling(
       textOf(chunks.length === 1 ? chunks.pop()! : Buffer.concat(chunks.splice(0))),
