@@ -22,6 +22,7 @@ import type { Consensus } from "../src/core/consensus/consensus.js";
 import { ifIntact, withChecksum } from "../src/disk.js";
 import { RoundsStore } from "../src/signing/rounds.js";
 import { SigningFolder } from "../src/signing/folder.js";
+import { baseOf, compareClaims } from "../src/core/signing/claim.js";
 import type { SigningLog } from "../src/core/signing/log.js";
 import type { Json } from "./process.js";
 import { member } from "./testnet.js";
@@ -739,4 +740,18 @@ test("an export that is cut short between two keys' mirrors is repeated with all
     ["true 1", "true 1"],
   );
   assert.deepEqual(Object.keys(rest), ["format", "genesis"]);
+});
+
+test("claims are ordered by their base as a number, and then by their run as bytes", () => {
+  const ascending = [
+    "0x09000000ffffffffffff",
+    "0x0a000000090000000000",
+    "0x0a0000000a0000000000",
+    "0xff000000000000000000",
+    "0x00010000000000000000",
+    "0x000000f0000000000000",
+  ].map((it) => it.padEnd(34, "0"));
+  assert.deepEqual(ascending.toReversed().sort(compareClaims), ascending);
+  assert.deepEqual(ascending.map(baseOf), [9, 10, 10, 255, 256, 0xf0000000]);
+  assert.equal(compareClaims(ascending[0], ascending[0].replace(/0$/, "1")), 0);
 });

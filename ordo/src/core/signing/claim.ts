@@ -9,7 +9,18 @@ const TAG_START = 10;
 const PART_BYTES = 6;
 const [CLAIM, WITHDRAWAL] = [0, 1];
 
-export const baseOf = (claim: Challenge): number => fromHex(claim).readUInt32LE();
+function digitAt(hex: Hex, at: number): number {
+  const code = hex.charCodeAt(at);
+  return (code & 15) + 9 * (code >> 6);
+}
+
+/** From the digits, since each of a node's keys asks this of every value in a block's echo. */
+export function baseOf(claim: Challenge): number {
+  let base = 0;
+  for (let at = 2 * RUN_START; at > 0; at -= 2)
+    base = 256 * base + 16 * digitAt(claim, at) + digitAt(claim, at + 1);
+  return base;
+}
 
 export const runOf = (claim: Challenge): Hex =>
   `0x${claim.slice(2 + 2 * RUN_START, 2 + 2 * TAG_START)}`;
@@ -19,7 +30,10 @@ export const runFor = (challenge: Challenge): Hex =>
   toHex(blake2b(fromHex(challenge)).subarray(0, PART_BYTES));
 
 export function compareClaims(a: Challenge, b: Challenge): number {
-  return baseOf(a) - baseOf(b) || fromHex(runOf(a)).compare(fromHex(runOf(b)));
+  const order = baseOf(a) - baseOf(b);
+  if (order !== 0) return order;
+  const [first, second] = [runOf(a), runOf(b)];
+  return first === second ? 0 : first < second ? -1 : 1;
 }
 
 /** A term that is no less than any claim which a block up to that number can count (S10). */
