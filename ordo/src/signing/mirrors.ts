@@ -58,6 +58,8 @@ export class Mirrors {
   private readonly readBundles = new Map<string, Map<Key, SigningLog>[]>();
   /** The keys whose files name this process's bundle, each with the mark that its file then had. */
   private readonly marks = new Map<Key, string>();
+  /** By the file that each is for, until the others for that file have been deleted. */
+  private readonly newDrafts = new Map<string, string>();
 
   constructor(private readonly options: FolderOptions) {
     const { folder, genesis, keys } = options;
@@ -167,9 +169,10 @@ export class Mirrors {
       const isTidying = tries === 0;
       const draft = `${this.file(key)}.${isTidying ? TIDYING : "keeping"}-${randomBytes(6).toString("hex")}${DRAFT}`;
       beginDraft(draft);
-      this.deleteDrafts((path) => path !== draft && path.startsWith(this.file(key)));
-      // Those of all keys exist by now, so one reading of each bundle serves them all.
+      this.newDrafts.set(this.file(key), draft);
+      // Those of all keys exist by now, so one listing, and one reading of each bundle, serve them all.
       await Promise.resolve();
+      this.deleteRivals();
       const seen = this.bytes(key);
       if (seen.length > 0 && !ifIntact(this.genesis + key, seen)) await setAside(this.file(key));
       const text = JSON.stringify(this.withAdded(log, { ...writing, isBundling }, isTidying));
@@ -183,6 +186,15 @@ export class Mirrors {
       await sleep(randomInt(2 ** Math.min(tries, 10)));
       this.readBundles.clear();
     }
+  }
+
+  private deleteRivals(): void {
+    if (this.newDrafts.size === 0) return;
+    const own = [...this.newDrafts];
+    this.deleteDrafts((path) =>
+      own.some(([file, draft]) => path.startsWith(file) && path !== draft),
+    );
+    this.newDrafts.clear();
   }
 
   private deleteDrafts(isRival: (path: string) => boolean): void {
