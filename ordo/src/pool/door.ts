@@ -1,5 +1,5 @@
 /**
- * Refusing a client's transaction, before it is validated, if it would wait too long, or would make
+ * Refusing a client's transaction, mostly before it is validated, if it would wait too long, or would make
  * others do so (R5.1). There is one measure: how long a queue's oldest will have waited if it goes last.
  */
 
@@ -8,20 +8,23 @@ import type { Transaction } from "../core/codec/block.js";
 import type { Slots } from "../core/consensus/slots.js";
 import { hashOf } from "../core/crypto.js";
 import { highestFirst, leastToReplace } from "../core/execution/priority.js";
+import type { Validation } from "../core/execution/validation.js";
 import { Recent } from "../core/recent.js";
 import type { Core } from "../node/core.js";
+import { Grants } from "./grants.js";
 import type { Kept } from "./kept.js";
 import { Paces } from "./paces.js";
 import { Queue, type Queued } from "./queue.js";
 import type { Closing, KeptEvents } from "./review.js";
 import type { Table } from "./table.js";
+import { LITTLE, TightBlocks } from "./tight.js";
 
 const SOON = { units: 3, slots: 2 };
 const LATE = { units: SOON.units, slots: SOON.slots + 8 };
 /** While it is crowded, an era must outlast `LATE` by so many blocks. */
 const SPARE_ERA_BLOCKS = 8;
-/** So much of a block is too little to make the network's queues long. */
-const LITTLE = 1 / 16;
+/** So much of a block is for what outranks an old queue, in the whole network. */
+const LEADING = 1 / 4;
 /** An address with fewer places waiting is light, while at most so many have any. */
 const [SHORT_RUN, FEW_ADDRESSES] = [16, 512];
 /** Requests that are late get this much of the time that refusing their like has taken. */
@@ -31,6 +34,8 @@ const MAX_REQUEST_MILLIS = 1;
 const TIPS_COMPARED = 63;
 /** The median lets half of all outbid, which would bound nothing if those could be heavy. */
 const MOST_TIPPED_PLACES = 2;
+/** What was refused comes back within this time, and then counts in the queues. */
+const GRANT_UNITS = 2;
 const REMEMBERED_ADDRESSES = 4096;
 
 type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "told"> & {
@@ -43,14 +48,16 @@ export type Delay = { readonly millis: number; readonly others: number };
 
 export class Door {
   private readonly paces: Paces;
+  private readonly tightBlocks: TightBlocks;
+  private readonly grants = new Grants();
   private readonly sources = new WeakMap<Kept, Queued & { address: string }>();
   /** Only the addresses that have any. */
   private readonly waiting = new Map<string, Queue>();
   private readonly refusals = new Recent<{ atMillis: number }>(REMEMBERED_ADDRESSES);
   /** When it last found the backlog long. */
   private longMillis = -Infinity;
-  /** From clients, since the head last changed. */
-  private takenPlaces = 0;
+  /** Since the head last changed: how many more of an address's were validated in vain than led. */
+  private misses = new Recent<{ count: number }>(REMEMBERED_ADDRESSES);
   /** The last to enter the pool. Their tips are read only at need. */
   private readonly latest: { transaction: Transaction; tip?: bigint }[] = [];
   private medianTip?: bigint;
@@ -59,7 +66,8 @@ export class Door {
 
   constructor(private readonly node: Host) {
     this.paces = new Paces(node);
-    node.on("head", () => (this.takenPlaces = 0));
+    this.tightBlocks = new TightBlocks(node, this.paces);
+    node.on("head", () => (this.misses = new Recent(REMEMBERED_ADDRESSES)));
     node.accepted.on("closed", (kept, closing) => this.noteClosed(kept, closing));
     node.pool.on("added", ({ transaction }) => {
       if (this.latest.push({ transaction }) > TIPS_COMPARED) this.latest.shift();
@@ -70,8 +78,43 @@ export class Door {
   /** Gives how long to wait, if it is refused. */
   refusal(transaction: Transaction, address: string, delay?: Delay): number | undefined {
     this.closeLastRequest();
-    if (this.hasTimeFor(transaction, address, delay) || this.isExempt(transaction))
-      return undefined;
+    const ruling = this.rulingOn(transaction, address, delay);
+    if (ruling === "take" || this.isExempt(transaction)) return undefined;
+    if (ruling === "ifLeading" && this.leads(transaction, address)) return undefined;
+    return this.refuse(address);
+  }
+
+  /** The same, for a new one that has passed and is valid. Its gap must be taken too, so that needs room. */
+  refusalForGap(transaction: Transaction, valid: Validation, address: string): number | undefined {
+    const { accepted, pool } = this.node;
+    const { sender, nonce, accountNonce, lastBlock } = valid;
+    if (lastBlock === undefined || nonce === accountNonce) return undefined;
+    const missing = pool.nextMissing(sender, accountNonce);
+    const hasLater = pool.holdsFrom(valid) || accepted.table.holdsFrom(valid);
+    if (!hasLater && missing >= nonce) return undefined;
+    if (pool.rivalOf(valid) || accepted.table.record(valid).length > 0) return undefined;
+    const places = pool.placesOf(hashOf(transaction), transaction);
+    const highest = Math.max(pool.highestNonce(sender), accountNonce - 1);
+    const passes = hasLater
+      ? ((nonce - accountNonce) * places) / this.paces.ofNetwork < this.millisOf(LATE)
+      : this.grant(address, places * (nonce - highest), lastBlock);
+    return passes ? undefined : this.refuse(address);
+  }
+
+  private grant(address: string, places: number, lastBlock: number): boolean {
+    const earlier = this.grants.of(address);
+    const claimed = earlier.places + places;
+    const hasRoom = () =>
+      !this.isBacklogLong(earlier.addresses * claimed) ||
+      !this.isOwnLong(address, (this.waiting.get(address)?.places ?? 0) + claimed, 0);
+    // The missing ones were probably signed earlier, and must not expire before they come.
+    const isLasting = lastBlock - this.node.told.head.number >= this.safeEraBlocks;
+    const isGranted = claimed < SHORT_RUN || (isLasting && hasRoom());
+    if (isGranted) this.grants.add(address, places, GRANT_UNITS * this.node.consensus.slots.U);
+    return isGranted;
+  }
+
+  private refuse(address: string): number {
     this.refusals.obtain(address, () => ({ atMillis: 0 })).atMillis = performance.now();
     // Those who were refused together should not return together.
     return Math.ceil(this.node.consensus.slots.U * (1 / 2 + (3 / 2) * Math.random()));
@@ -87,7 +130,6 @@ export class Door {
     queue.count(source, 1);
     this.waiting.set(address, queue);
     this.sources.set(kept, source);
-    this.takenPlaces += source.places;
   }
 
   /** Within the last U, so that work done ahead for its next would likely be wasted. */
@@ -97,18 +139,50 @@ export class Door {
   }
 
   /** The guide's five lines. */
-  private hasTimeFor(transaction: Transaction, address: string, delay?: Delay): boolean {
-    const { isBacklogLong } = this;
+  private rulingOn(transaction: Transaction, address: string, delay?: Delay) {
+    const { told } = this.node;
+    const isBacklogLong = this.isBacklogLong();
     if (isBacklogLong) this.longMillis = performance.now();
+    if (this.isEraTooShort(transaction)) return "refuse";
+    const own = this.queueUnlessLight(address);
+    if (delay && this.isLate(delay, !own) && !this.hasTimeForLate()) return "refuse";
+    if (this.areExpiringLong) return "ifLeading";
+    if (!isBacklogLong || !own) return "take";
+    return this.isOwnLong(address, own.places, own.ageInBlocks(told.head.number))
+      ? "ifLeading"
+      : "take";
+  }
+
+  private queueUnlessLight(address: string): Queue | undefined {
     const own = this.waiting.get(address);
-    const isLight = !own || (this.waiting.size <= FEW_ADDRESSES && own.places < SHORT_RUN);
-    if (this.isEraTooShort(transaction)) return false;
-    if (delay && this.isLate(delay, isLight) && !this.hasTimeForLate()) return false;
-    const { areExpiringLong } = this;
-    if (isLight) return !areExpiringLong || this.takenPlaces < this.littlePlaces;
-    if (areExpiringLong && this.takenPlaces >= this.littlePlaces / 2) return false;
-    if (!isBacklogLong && !areExpiringLong) return true;
-    return this.waitMillis(own, own.places, this.paces.ofAddress(address)) < this.millisOf(SOON);
+    return own && (this.waiting.size > FEW_ADDRESSES || own.places >= SHORT_RUN) ? own : undefined;
+  }
+
+  private isOwnLong(address: string, places: number, ageInBlocks: number): boolean {
+    return (
+      this.waitMillis(ageInBlocks, places, this.paces.ofAddress(address)) >= this.millisOf(SOON)
+    );
+  }
+
+  /** Whether blocks would take it at once, and leave most of their places to others. */
+  private leads(transaction: Transaction, address: string): boolean {
+    const { pool } = this.node;
+    const own = this.queueUnlessLight(address);
+    const misses = this.misses.obtain(address, () => ({ count: 0 }));
+    if (misses.count >= SHORT_RUN || (own && this.isOwnLong(address, own.places, 0))) return false;
+    const answer = pool.validate(transaction);
+    const leads = !("refused" in answer) && this.hasShareFor(answer);
+    misses.count += leads ? -1 : 1;
+    return leads;
+  }
+
+  private hasShareFor({ nonce, accountNonce, priority, lastBlock }: Validation): boolean {
+    const { queues, ranks } = this.node.pool;
+    // One that never expires ranks low, but it can wait.
+    const lastingPlaces = queues.ready.places - queues.expiring.places;
+    if (lastBlock === undefined && lastingPlaces < this.littlePlaces) return true;
+    const rivals = nonce === accountNonce ? ranks.next : ranks.ready;
+    return !rivals.fill(LEADING * this.node.store.params.maxTransactions, priority);
   }
 
   private get isCrowded(): boolean {
@@ -123,32 +197,38 @@ export class Door {
     return units * this.node.consensus.slots.U + slots * this.node.consensus.slots.millis;
   }
 
-  private waitMillis(queue: Queue, places: number, pace: number): number {
-    const { consensus, told } = this.node;
-    return queue.ageInBlocks(told.head.number) * consensus.slots.millis + places / pace;
+  private waitMillis(ageInBlocks: number, places: number, pace: number): number {
+    return ageInBlocks * this.node.consensus.slots.millis + places / pace;
   }
 
-  private get isBacklogLong(): boolean {
+  private isBacklogLong(morePlaces = 0): boolean {
     const { ready } = this.node.pool.queues;
-    const places = ready.places + this.paces.unfinalizedPlaces;
+    const places = ready.places + this.paces.unfinalizedPlaces + morePlaces;
     if (places < this.littlePlaces) return false;
-    return this.waitMillis(ready, places, this.paces.ofNetwork) >= this.millisOf(SOON);
+    return (
+      this.waitMillis(this.tightBlocks.ageOf(ready), places, this.paces.ofNetwork) >=
+      this.millisOf(SOON)
+    );
   }
 
   private get areExpiringLong(): boolean {
     const { queues, expiringNextPlaces } = this.node.pool;
     const { expiring } = queues;
     if (expiring.places < this.littlePlaces) return false;
-    const pace = this.paces.ofNetwork;
-    const isYoung = this.waitMillis(expiring, 0, pace) < this.millisOf(SOON);
+    const [age, pace] = [this.tightBlocks.ageOf(expiring), this.paces.ofNetwork];
+    const isYoung = this.waitMillis(age, 0, pace) < this.millisOf(SOON);
     const places = isYoung ? expiringNextPlaces : expiring.places;
-    return this.waitMillis(expiring, places, pace) >= this.millisOf(LATE);
+    return this.waitMillis(age, places, pace) >= this.millisOf(LATE);
+  }
+
+  private get safeEraBlocks(): number {
+    return Math.ceil(this.millisOf(LATE) / this.node.consensus.slots.millis) + SPARE_ERA_BLOCKS;
   }
 
   private isEraTooShort(transaction: Transaction): boolean {
-    const { chain, consensus, pool, store, told } = this.node;
+    const { chain, pool, store, told } = this.node;
     const neededBlocks = this.isCrowded
-      ? Math.ceil(this.millisOf(LATE) / consensus.slots.millis) + SPARE_ERA_BLOCKS
+      ? this.safeEraBlocks
       : 2 * Math.floor(pool.queues.ready.places / store.params.maxTransactions);
     const era = neededBlocks > 0 && chain.eraOf(transaction);
     if (!era || told.head.number < era.phase) return false;
