@@ -8,7 +8,6 @@ import btree from "sorted-btree";
 import type { Chain, Validation } from "../chain/chain.js";
 import { MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import { isReport } from "../core/execution/stake.js";
-import { hasThreads } from "../core/checks.js";
 import { hashesOf, shortId } from "../core/codec/block.js";
 import type { Body, Hash, Header, Key, Transaction } from "../core/codec/block.js";
 import { hashOf } from "../core/crypto.js";
@@ -27,6 +26,7 @@ import {
 } from "../core/execution/priority.js";
 import { Fronts } from "./fronts.js";
 import { Queue } from "./queue.js";
+import { Ranks } from "./ranks.js";
 import { Selection } from "./selection.js";
 import { Weakest } from "./weakest.js";
 
@@ -91,10 +91,16 @@ const statusOf = ({ rank }: Entry) => (rank === NOT_READY ? "future" : "ready");
 
 type Named = Pick<Validation, "sender" | "nonce">;
 
-export type Refusal = { why: "invalid" | "pooled" | "full"; reason: string };
+export type Refusal = {
+  why: "invalid" | "pooled" | "full";
+  reason: string;
+  /** Set if the network is busy (R5.1). */
+  retryMillis?: number;
+};
 
 export class Pool extends EventEmitter<{
   added: [Entry, isLocal: boolean];
+  moved: [];
   status: [Hash, "future" | "ready" | "dropped", Entry];
 }> {
   /** By short id, oldest first. */
@@ -105,6 +111,8 @@ export class Pool extends EventEmitter<{
   readonly queues = { ready: new Queue(), expiring: new Queue() };
   /** Of those of the expiring that were next. The rest of a run may never be paid for. */
   expiringNextPlaces = 0;
+  /** Those that are ready, and those of them that were next. */
+  readonly ranks = { ready: new Ranks(), next: new Ranks() };
   /** That of the record for this sender and nonce, pooled or not (R5). */
   leaderAt: (name: Named) => { hash: Hash; tip(): bigint } | undefined = () => undefined;
   private readonly accounts = new Map<Key, Account>();
@@ -221,7 +229,12 @@ export class Pool extends EventEmitter<{
 
   /** Whether it has one of that sender's with that nonce, or a later one. */
   holdsFrom({ sender, nonce }: Named): boolean {
-    return (this.accounts.get(sender)?.run.at(-1)?.nonce ?? -1) >= nonce;
+    return this.highestNonce(sender) >= nonce;
+  }
+
+  /** -1 if none of that sender's is pooled. */
+  highestNonce(sender: Key): number {
+    return this.accounts.get(sender)?.run.at(-1)?.nonce ?? -1;
   }
 
   /** R5.1, whether or not it is pooled. */
@@ -240,7 +253,7 @@ export class Pool extends EventEmitter<{
 
   /** For one that will soon be validated. */
   foresee(transaction: Transaction): void {
-    if (hasThreads() && isSmall(transaction)) this.chain.foresee(this.head, transaction);
+    if (isSmall(transaction)) this.chain.foresee(this.head, transaction);
   }
 
   /** At the head. */
@@ -266,7 +279,7 @@ export class Pool extends EventEmitter<{
   }
 
   /** Most come in order, and then no run is searched. */
-  private rivalOf({ sender, nonce }: Named): Entry | undefined {
+  rivalOf({ sender, nonce }: Named): Entry | undefined {
     const last = this.accounts.get(sender)?.run.findLast((it) => it.nonce <= nonce);
     return last?.nonce === nonce ? last : undefined;
   }
@@ -457,6 +470,8 @@ export class Pool extends EventEmitter<{
   private countReady(entry: Entry, change: 1 | -1): void {
     this.readyCount += change;
     this.queues.ready.count(entry, change);
+    this.ranks.ready.count(entry, change);
+    if (entry.wasNext) this.ranks.next.count(entry, change);
     if (entry.lastBlock === Infinity) return;
     this.queues.expiring.count(entry, change);
     if (entry.wasNext) this.expiringNextPlaces += change * entry.places;
@@ -575,6 +590,7 @@ export class Pool extends EventEmitter<{
     }
     for (const entry of this.reports) if (this.mayBeStale(entry)) this.reconsider(entry, "reports");
     this.recheckSome();
+    this.emit("moved");
   }
 
   /** A block may have closed a gap, or spent a balance, with a transaction never seen here. */
