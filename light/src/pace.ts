@@ -2,6 +2,8 @@
 
 const [LEAST_GAP_MILLIS, MOST_GAP_MILLIS] = [2, 1000];
 const [SLOWER, FASTER] = [1.3, 0.995];
+/** A long gap has few calls to shorten it, so it halves in this time too. */
+const HALF_LIFE_MILLIS = 2000;
 
 /**
  * Once the node has refused a call, the others go at intervals, and the oldest first. If each tried
@@ -10,6 +12,7 @@ const [SLOWER, FASTER] = [1.3, 0.995];
 export class Pace {
   private readonly waiting: { age: number; go: () => void }[] = [];
   private gapMillis = 0;
+  private pausedAt = 0;
   /** How often it has slowed down. */
   private step = 0;
   private timer?: ReturnType<typeof setTimeout>;
@@ -37,7 +40,9 @@ export class Pace {
   }
 
   private pause(): void {
-    this.gapMillis = this.gapMillis < 1 ? 0 : FASTER * this.gapMillis;
+    const halvings = Math.max(0, Date.now() - this.pausedAt) / HALF_LIFE_MILLIS;
+    this.pausedAt = Date.now();
+    this.gapMillis = this.gapMillis < 1 ? 0 : (FASTER * this.gapMillis) / 2 ** halvings;
     if (this.gapMillis === 0) return this.waiting.splice(0).forEach(({ go }) => go());
     this.timer = setTimeout(() => {
       this.timer = undefined;
