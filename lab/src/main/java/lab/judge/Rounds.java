@@ -34,7 +34,7 @@ final class Rounds {
    * @param readyMillis when two thirds had imported the first block that the last round left out
    */
   private record Round(
-      Position position, long startMillis, double readyMillis, long endMillis, long blocks) {
+      Position position, long startMillis, long readyMillis, long endMillis, long blocks) {
     double queuedSeconds() {
       return Math.max(0, startMillis - readyMillis) / 1e3;
     }
@@ -52,10 +52,10 @@ final class Rounds {
     Map<Position, Quorum> ends = endsOfRounds(history);
     ends.forEach((position, end) -> {
       if (ends.get(new Position(position.setId(), position.round() - 1)) instanceof Quorum last) {
-        double readyMillis =
+        long readyMillis =
             last.number < chain.size()
                 ? importedMillis(chain.get(Math.toIntExact(last.number)))
-                : Double.POSITIVE_INFINITY;
+                : Long.MAX_VALUE;
         rounds.add(
             new Round(
                 position, last.atMillis, readyMillis, end.atMillis, end.number - last.number));
@@ -113,10 +113,10 @@ final class Rounds {
     return thresholds;
   }
 
-  private static double importedMillis(Timeline block) {
+  private static long importedMillis(Timeline block) {
     double[] seconds =
         block.sightings().stream().mapToDouble(Sighting::imported).sorted().toArray();
-    return block.slotMillis() + 1e3 * Spread.rank(seconds, 2.0 / 3);
+    return Math.round((double) block.slotMillis() + 1e3 * Spread.rank(seconds, 2.0 / 3));
   }
 
   private static ObjectNode spread(List<Round> rounds, ToDoubleFunction<Round> figure) {
