@@ -27,7 +27,7 @@ test("a hint that fails is told once, and only a local fault ends the node", (co
     },
   };
   const peers = Object.assign(new EventEmitter(), { connected: new Set() });
-  new Wants({ executor } as never, peers as never);
+  new Wants({ executor } as never, peers as never, { isBusy: false });
   for (const _ of "ab") peers.emit("unit");
   assert.equal(log.callCount(), 1);
   failure = new DiskFault("a bad disk");

@@ -8,6 +8,7 @@ import { ZERO_HASH } from "../src/core/codec/block.js";
 import { PREVOTE } from "../src/core/codec/votes.js";
 import { ValidatorSet } from "../src/core/consensus/set.js";
 import { Slots } from "../src/core/consensus/slots.js";
+import { BusyChain } from "../src/network/busy.js";
 import { toBitmap } from "../src/network/members.js";
 import { Peer } from "../src/network/peer.js";
 import { Samples } from "../src/network/samples.js";
@@ -57,7 +58,8 @@ function start(context: TestContext, ...sayings: object[]) {
   const scout = context.mock.fn((_: { address: string }[]) => undefined);
   const peers = Object.assign(new EventEmitter(), { connected: new Set(all), isFed: false, scout });
   const trees = new Trees(node, peers as never, () => clock.timer);
-  const samples = new Samples(node, peers as never, trees.parents, () => clock.timer);
+  const chain = new BusyChain(node, () => clock.timer);
+  const samples = new Samples(node, peers as never, trees.parents, chain, () => clock.timer);
   const ballot = () => ({
     ...consensus.position,
     kind: PREVOTE,

@@ -44,7 +44,7 @@ function wantsWhenLate(headAgeSlots: number): Message<"wants">[] {
   const connected = new Set(
     [0, 1, 2, 3].map(() => ({ status: { round: 1 }, route: {}, send: told.push.bind(told) })),
   );
-  const wants = new Wants(node as never, { connected, on() {} } as never);
+  const wants = new Wants(node as never, { connected, on() {} } as never, { isBusy: false });
   holdThread(400);
   wants.onUnit();
   for (const peer of connected) wants.tell(peer as never);

@@ -6,6 +6,7 @@ import { SHARES } from "../steps.js";
 import { Adopting } from "./adopting.js";
 import { Announces } from "./announces.js";
 import { Answerer } from "./answers.js";
+import { BusyChain } from "./busy.js";
 import { ClaimGossip } from "./claims.js";
 import { Folding } from "./folding.js";
 import { HeartbeatGossip } from "./heartbeats.js";
@@ -49,6 +50,7 @@ export class Network {
   private readonly trees: Trees;
   private readonly samples: Samples;
   private readonly answerer: Answerer;
+  private readonly chain: BusyChain;
   private timer?: NodeJS.Timeout;
   private batch?: NodeJS.Timeout;
   private relay?: NodeJS.Timeout;
@@ -85,10 +87,11 @@ export class Network {
     node.nonceQuestions = new NonceQuestions(node, peers, seeking, new Keeping(node, peers));
     new Adopting(node, peers);
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
-    new Wants(node, peers);
+    this.chain = new BusyChain(node);
+    new Wants(node, peers, this.chain);
     new Pings(node, peers);
     this.trees = new Trees(node, peers);
-    this.samples = new Samples(node, peers, this.trees.parents);
+    this.samples = new Samples(node, peers, this.trees.parents, this.chain);
     peers.on("tree", (peer) => peer.isQuiet || this.sendOwedStatus(peer));
     const offers = (this.offers = new Offers(node, peers, transactions));
     new Announces(node, peers, transactions, this.sync);
@@ -222,9 +225,12 @@ export class Network {
     this.routes.review();
     this.samples.review();
     this.trees.review();
-    const turn = this.ticks++ % TICKS_PER_TURN;
+    const [lap, turn] = [Math.floor(this.ticks / TICKS_PER_TURN), this.ticks++ % TICKS_PER_TURN];
     const served = connected.filter((_, index) => index % TICKS_PER_TURN === turn);
-    this.flushVotes(served);
+    // Whoever lacks a vote is shown it by many peers, so under load each may show half as often.
+    const isShown = ({ wants }: Peer, place: number) =>
+      !this.chain.isBusy || wants.members > 0n || (place + lap) % 2 === 0;
+    this.flushVotes(served.filter(isShown));
     this.votes.askForLacking();
     node.seeking.askOthers();
     if (turn === 0) peers.emit("lap");
@@ -233,10 +239,25 @@ export class Network {
       if (waitedMillis >= node.consensus.slots.U / 2) this.sendOwedStatus(peer);
       peers.emit("turn", peer);
     }
-    // With short slots, a transaction that waited for a turn would miss a block at each hop.
-    // A peer that is fed has it by the trees, so offers to it do wait, and make fewer packets.
-    for (const peer of node.consensus.slots.perUnit > 1 ? connected : [])
-      if (!peer.isFed || peer.given === ALL) this.offers.flush(peer);
+    if (node.consensus.slots.perUnit > 1) this.offerOutOfTurn();
     this.syncSoon();
+  }
+
+  /**
+   * With short slots, a transaction that waited for a turn would miss a block at each hop. But offers
+   * that wait make fewer packets, so they do if the trees or quicker relays have mostly brought it.
+   */
+  private offerOutOfTurn(): void {
+    const { slot, tree } = this.node.consensus;
+    const { isBusy } = this.chain;
+    const authors = isBusy ? tree.authorsOn(tree.head, slot + 1) : [];
+    const isOnTheWay = ({ given, greeting }: Peer) =>
+      given === ALL || greeting!.keys.some((key) => authors.includes(key));
+    // What a peer that asks has handed over may be known to no other relay.
+    const isOneOfMany = isBusy && ![...this.peers.connected].some(({ route }) => route.asks);
+    for (const peer of this.peers.connected) {
+      if (peer.isFed && peer.given < ALL) continue;
+      this.offers.flush(peer, !isOneOfMany || isOnTheWay(peer));
+    }
   }
 }

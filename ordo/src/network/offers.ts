@@ -208,7 +208,7 @@ export class Offers {
     peers.on("joined", this.joined.bind(this));
     // A node with no room sends no Wants, but takes these.
     peers.on("joined", (peer) => peer.dialled && gossip.sendTransactions(peer, this.overdue()));
-    peers.on("turn", this.flush.bind(this));
+    peers.on("turn", (peer) => this.flush(peer));
     peers.on("unit", () => this.onUnit());
     peers.on("slot", () => this.onSlot());
     node.pool.on("added", (entry, isLocal) => this.add(entry, isLocal));
@@ -295,12 +295,15 @@ export class Offers {
     this.slotMillis = performance.now();
   }
 
-  /** Half of a slot's offers are spread over it, so that a late high tip still finds room. */
-  flush(peer: Peer): void {
+  /**
+   * Half of a slot's offers are spread over it, so that a late high tip still finds room. With
+   * `isRelaying` unset, those that peers have brought since the last flush wait for the next.
+   */
+  flush(peer: Peer, isRelaying = true): void {
     const { pool, store, consensus } = this.node;
     this.enqueueFresh();
     const queue = this.queues.get(peer)!;
-    if (peer.wants.offers) {
+    if (peer.wants.offers && isRelaying) {
       // N17.2: by then the trees have mostly brought it there.
       const mayWait = peer.isFed && peer.given === 0 && roleOf(peer) !== ROOT;
       queue.follow(this.all, mayWait ? performance.now() - consensus.slots.T / 5 : Infinity);

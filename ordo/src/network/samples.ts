@@ -8,6 +8,7 @@ import { countOf } from "../core/consensus/poll.js";
 import { comparePositions } from "../core/consensus/set.js";
 import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
+import type { BusyChain } from "./busy.js";
 import { fromBitmaps } from "./members.js";
 import type { Message } from "./messages.js";
 import { ALL, type Parents } from "./parents.js";
@@ -15,7 +16,6 @@ import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 import { keyOf } from "./votes.js";
 
-const BUSY_UNITS = 4;
 const [LEAST_LATE, LEAST_FETCHED] = [3, 16];
 /** A parent goes once it has been late in two rounds running, or in so many of the last few. */
 const [LATE_ROUNDS, LAST_ROUNDS] = [3, 8];
@@ -47,23 +47,17 @@ export class Samples {
   /** The round of each peer's last. It gives one in a round, however many keys it has. */
   private readonly sampled = new Map<string, number>();
   private position;
-  /** Until then every hop queues, so honest parents are later, and the mesh would be later still. */
-  private busyUntilMillis = -Infinity;
   /** In this U. It shows nothing if the mesh has raced the parent, or the node has wanted less of it. */
   private transactions = { pooled: 0, fetched: 0, isFair: false };
 
   constructor(
-    private readonly node: Pick<Node, "consensus" | "store" | "on">,
+    private readonly node: Pick<Node, "consensus">,
     private readonly peers: Pick<Peers, "on" | "isFed">,
     private readonly parents: Pick<Parents, "asked" | "drop">,
+    private readonly chain: BusyChain,
     private readonly now = attentiveMillis,
   ) {
     this.position = node.consensus.position;
-    node.on("whole", (_, { length }) => {
-      const { perUnit, U } = node.consensus.slots;
-      if (perUnit > 1 && 2 * length > node.store.params.maxTransactions)
-        this.busyUntilMillis = now() + BUSY_UNITS * U;
-    });
     peers.on("votes", (peer, message) => this.takeVotes(peer, message));
     peers.on("lacked", (ballot, members) => this.judge({ ballot, members }));
     peers.on("pooled", (fetchedFrom) => {
@@ -98,7 +92,8 @@ export class Samples {
     const member = set.indexOf(peer.origin)!;
     if (!((included[member >> 3] >> (member & 7)) & 1)) return;
     this.sampled.set(peer.origin, round);
-    const dueMillis = this.now() + ((this.now() < this.busyUntilMillis ? 2 : 1) * slots.T) / 5;
+    // On a busy chain honest parents are later, and the mesh would be later still.
+    const dueMillis = this.now() + ((this.chain.isBusy ? 2 : 1) * slots.T) / 5;
     this.waiting.push({ ballot: message, members: 1n << BigInt(member), dueMillis });
   }
 

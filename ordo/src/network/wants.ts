@@ -6,6 +6,7 @@ import type { Node } from "../node/node.js";
 import { higher, lower, REPORT_PRIORITY } from "../core/execution/priority.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
+import type { BusyChain } from "./busy.js";
 import { asChore } from "./chores.js";
 import { EVERYONE, toBitmap } from "./members.js";
 import { ALL } from "./parents.js";
@@ -16,6 +17,8 @@ import type { Peers } from "./peers.js";
 const KEPT_SOURCES = 3;
 const VOTE_SOURCES = 4;
 const OFFER_SOURCES = 8;
+/** On a busy chain, offers come only from these places: two that are kept, and two that are drawn. */
+const BUSY_OFFER_PLACES = [0, 1, KEPT_SOURCES, KEPT_SOURCES + 1];
 const BLOCKS_WANTED = 2;
 const OLD_HEAD_UNITS = 2;
 
@@ -35,6 +38,7 @@ export class Wants {
   constructor(
     private readonly node: Node,
     private readonly peers: Peers,
+    private readonly chain: Pick<BusyChain, "isBusy">,
   ) {
     const tell = asChore("telling a peer what to send", (peer: Peer) => this.tell(peer));
     for (const event of ["joined", "placed", "turn"] as const) peers.on(event, tell);
@@ -88,11 +92,14 @@ export class Wants {
     const isInMesh = !this.peers.isFed && this.sources.includes(peer);
     const isVoteSource = this.sources.slice(0, this.isSwamped ? 1 : VOTE_SOURCES).includes(peer);
     const [isParent, isFirst] = [peer.takes > 0, peer.takes === ALL];
-    const offers = isInMesh || isParent || peer.isWitness || peer.route.asks;
+    const isLean = this.chain.isBusy && this.sources.length > BUSY_OFFER_PLACES.length;
+    const isOfferSource = !isLean || BUSY_OFFER_PLACES.includes(this.sources.indexOf(peer));
+    const offers = (isInMesh && isOfferSource) || isParent || peer.isWitness || peer.route.asks;
     const entries = isVoteSource || isFirst;
     const members = (isVoteSource && isInMesh) || isParent ? EVERYONE : this.unheard(peer);
     // The first parent brings what all the sources of the mesh would.
-    const least = this.node.pool.leastPriority(peer.origin, isFirst ? OFFER_SOURCES : 1);
+    const share = isFirst ? OFFER_SOURCES : isLean ? OFFER_SOURCES / BUSY_OFFER_PLACES.length : 1;
+    const least = this.node.pool.leastPriority(peer.origin, share);
     const worthwhile = higher(this.outbidding, least);
     const leastPriority =
       this.isSwamped || this.isBehind ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);

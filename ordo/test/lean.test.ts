@@ -1,0 +1,81 @@
+/** On a busy chain a node takes and makes fewer offers, and loses none by it (N9, N13). */
+
+import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
+import { PassThrough } from "node:stream";
+import { test } from "node:test";
+import { shortId, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
+import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
+import { hashOf } from "../src/core/crypto.js";
+import type { Message } from "../src/network/messages.js";
+import { Offers } from "../src/network/offers.js";
+import { Peer } from "../src/network/peer.js";
+import { Wants } from "../src/network/wants.js";
+import { FULL_PRESET, genesisHeader } from "./program.js";
+import { newPool } from "./toy-pool.js";
+
+const genesis = genesisHeader(FULL_PRESET, ZERO_HASH, [ZERO_HASH]);
+
+/** A node with so many vetted peers, which follow votes. */
+function start(count: number) {
+  const wallMillis = FULL_PRESET.genesisMillis;
+  const begun = { wallMillis, challenge: ZERO_CHALLENGE, isLaunch: false };
+  const node = {
+    consensus: new Consensus(genesis, emptyChain(genesis), [], begun),
+    relays: true,
+    executor: { mostTransactions: () => Infinity },
+    pool: { leastPriority: () => 0n },
+  };
+  const told = new Map<Peer, Message<"wants">>();
+  const all = Array.from({ length: count }, () => {
+    const peer = new Peer(new PassThrough() as never, ZERO_HASH, "dialled", () => {});
+    const send = (it: Message<"wants">) => void told.set(peer, it);
+    return Object.assign(peer, { status: { round: 1 }, send }) as Peer;
+  });
+  const chain = { isBusy: false };
+  const wants = new Wants(node as never, { connected: new Set(all), on() {} } as never, chain);
+  /** After the next U, the places of the peers that were last told so. */
+  function wanting(isSo: (told: Message<"wants">) => boolean): number[] {
+    wants.onUnit();
+    for (const peer of all) wants.tell(peer);
+    return [...all.keys()].filter((place) => isSo(told.get(all[place])!));
+  }
+  return { node, all, chain, wanting };
+}
+
+test("on a busy chain it wants the offers of four peers, and of any that asks", () => {
+  const { all, chain, wanting } = start(20);
+  const offering = () => wanting(({ offers }) => offers);
+  assert.equal(offering().length, 8);
+  chain.isBusy = true;
+  assert.equal(offering().length, 4);
+  for (const peer of all.slice(0, 6)) peer.route.asks = true;
+  assert.deepEqual(offering().slice(0, 6), [0, 1, 2, 3, 4, 5]);
+});
+
+test("peers that are first with votes cannot take all four places", () => {
+  const { all, chain, wanting } = start(20);
+  chain.isBusy = true;
+  for (const place of [0, 1, 2]) all[place].firsts = 1000;
+  assert.equal(wanting(({ offers }) => offers).filter((place) => place > 2).length, 2);
+});
+
+test("a client's payment does not wait with the offers that a node relays", () => {
+  const { pool } = newPool();
+  const node = { pool, store: { params: FULL_PRESET }, consensus: { slots: { millis: 1, T: 1 } } };
+  const peer = { wants: { offers: true, leastPriority: 0n } } as Peer;
+  const peers = Object.assign(new EventEmitter(), { connected: [peer] });
+  const sent: string[] = [];
+  const sendTransactions = (_: Peer, ids: string[]) => sent.push(...ids);
+  const sendIds = (_: Peer, __: string, ids: string[]) => sent.push(...ids);
+  const gossip = { arrive() {}, holdersOf: () => [], sendTransactions, sendIds };
+  const offers = new Offers(node as never, peers as never, gossip as never);
+  offers.joined(peer);
+  const [relayed, own] = ["a 0 1", "b 0 1"].map((text) => Buffer.from(text));
+  pool.submit(relayed, false);
+  pool.submit(own, true);
+  offers.flush(peer, false);
+  assert.deepEqual(sent.splice(0), [shortId(hashOf(own))]);
+  peers.emit("turn", peer);
+  assert.deepEqual(sent, [shortId(hashOf(relayed))]);
+});
