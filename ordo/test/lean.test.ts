@@ -23,6 +23,7 @@ function start(count: number) {
   const node = {
     consensus: new Consensus(genesis, emptyChain(genesis), [], begun),
     relays: true,
+    load: { leavesTransactions: false },
     executor: { mostTransactions: () => Infinity },
     pool: { leastPriority: () => 0n },
   };

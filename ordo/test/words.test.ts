@@ -12,6 +12,7 @@ import { SigningLog } from "../src/core/signing/log.js";
 import { Signer } from "../src/core/signing/signer.js";
 import { withFeatures } from "../src/network/features.js";
 import type { Core } from "../src/node/core.js";
+import { Load } from "../src/node/load.js";
 import { Saying } from "../src/node/saying.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { dialler } from "./stranger.js";
@@ -29,7 +30,7 @@ function start() {
   const consensus = new Consensus(genesis, emptyChain(genesis), [signer], start);
   const sign = async (_: Key, message: Buffer) => members[0].sign(message);
   const node = Object.assign(new EventEmitter(), { consensus, sign }) as unknown as Core;
-  new Saying(node);
+  new Saying(Object.assign(node, { load: new Load(node) }));
   const { clock, set, tree } = consensus;
 
   async function saysAt(millis: number): Promise<string[]> {

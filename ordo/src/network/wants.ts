@@ -101,13 +101,15 @@ export class Wants {
     const share = isFirst ? OFFER_SOURCES : isLean ? OFFER_SOURCES / BUSY_OFFER_PLACES.length : 1;
     const least = this.node.pool.leastPriority(peer.origin, share);
     const worthwhile = higher(this.outbidding, least);
-    const leastPriority =
-      this.isSwamped || this.isBehind ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
+    // What a peer that asks has may have no other way to an author.
+    const isLeft = this.node.load.leavesTransactions && !peer.route.asks;
+    const wantsOnlyReports = isLeft || this.isSwamped || this.isOverdue;
+    const leastPriority = wantsOnlyReports ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
     return { entries, offers, leastPriority, members };
   }
 
   /** Judged by signed blocks and votes, since a Status can lie. */
-  private get isBehind(): boolean {
+  private get isOverdue(): boolean {
     const { tree, rounds, set, slots } = this.node.consensus;
     const lagsInBlocks = [...tree.unexecuted].some((block) => {
       const isFar =

@@ -33,6 +33,7 @@ import type { Config } from "./config.js";
 import { Core } from "./core.js";
 import { Executor } from "./executor.js";
 import { Failures } from "./failures.js";
+import { Load } from "./load.js";
 import type { Divergence } from "./records.js";
 import { Reports } from "./reports.js";
 import { Saying } from "./saying.js";
@@ -79,6 +80,7 @@ export class Node extends Core {
   readonly failures: Failures = new Failures(this);
   private readonly reports: Reports = new Reports(this);
   private readonly arrears: Arrears = new Arrears(this.consensus);
+  readonly load: Load = new Load(this);
   readonly saying: Saying = new Saying(this);
   private readonly pruning = new Pruning(this.store, SHARES.pruning);
   divergence?: Divergence;
