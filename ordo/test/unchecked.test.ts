@@ -50,7 +50,7 @@ test("copies of a vote are checked once, and count for the first sender", async 
     [jobs, peers.map(({ firsts }) => firsts)],
     [
       [2, 1],
-      [2, 1, 0],
+      [2, 1 - 2 / keys.length, 0],
     ],
   );
 });

@@ -3,7 +3,7 @@
 import type { Node } from "../node/node.js";
 import { report } from "../report.js";
 import { sample } from "./addresses.js";
-import type { Peer } from "./peer.js";
+import { byTime, type Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
 /** Shares: of votes and words; and of transactions too. */
@@ -66,6 +66,8 @@ export class Parents {
       report(`${peer.name} is no longer a parent: ${reason}`);
       this.onLoss();
     }
+    // As a parent it had no rival for being first, and must not lead the mesh for that.
+    if (peer.given > 0) peer.firsts = 0;
     peer.takes = peer.given = 0;
     peer.wasTimely = false;
     this.asked = this.asked.filter((it) => it !== peer);
@@ -92,7 +94,7 @@ export class Parents {
     });
     const role = this.node.consensus.signers.length > 0 ? HUB : ROOT;
     const preferred = free.filter((peer) => roleOf(peer) === role);
-    return sample(preferred.length > 0 ? preferred : free, 1)[0];
+    return sample(preferred.length > 0 ? preferred : free, free.length).sort(byTime)[0];
   }
 
   /** Once in each U. Among its random peers, one leaf in four has fewer than two near hubs. */

@@ -3,6 +3,7 @@
 import type { Hash, Header, Key } from "../core/codec/block.js";
 import { byteLength } from "../core/codec/scale.js";
 import type { Justification } from "../core/codec/votes.js";
+import { REPORT_PRIORITY } from "../core/execution/priority.js";
 import { attentiveMillis } from "../steps.js";
 import { isPrivate, originOf } from "./addresses.js";
 import type { Feature } from "./features.js";
@@ -108,7 +109,7 @@ export class Peer extends Link {
   isWitness = false;
   /** This node's last Wants asked it for transactions of any priority. */
   isWantedWhole = false;
-  /** How many votes of the rounds in hand it was the first to bring, halved each U. */
+  /** How many votes of the rounds in hand it was the first to bring, halved each U. Early ones count more. */
   firsts = 0;
   /** Those it sent whose targets are not yet live. Kept by peer, so a forgery hides no other. */
   justifications: Justification[] = [];
@@ -167,6 +168,11 @@ export class Peer extends Link {
     return (this.roundTripMillis ?? Infinity) <= NEAR_MILLIS;
   }
 
+  /** It wants only reports, so it is probably late with votes, and has no payments to offer. */
+  get isShortOfTime(): boolean {
+    return (this.wants.leastPriority ?? 0n) >= REPORT_PRIORITY;
+  }
+
   get allowance(): Ledger["allowance"] {
     return this.ledger.allowance;
   }
@@ -223,3 +229,6 @@ export class Peer extends Link {
     this.send({ type: "getPeers" });
   }
 }
+
+/** Those that are short of time go last. */
+export const byTime = (a: Peer, b: Peer) => Number(a.isShortOfTime) - Number(b.isShortOfTime);

@@ -77,7 +77,10 @@ export class VoteChecks {
     const { round, kind } = ballot;
     const [voters, hadQuorum] = [rounds.poll(round, kind).byMember.size, rounds.hasQuorum(ballot)];
     for (const vote of votes) consensus.takeVote(vote, true);
-    if (round <= rounds.current + 1) peer.firsts += rounds.poll(round, kind).byMember.size - voters;
+    // A peer is always first with its own vote, and a fed node hears little else from most.
+    const earliness = 1 - voters / consensus.set.keys.length;
+    if (round <= rounds.current + 1)
+      peer.firsts += earliness * (rounds.poll(round, kind).byMember.size - voters);
     this.onNewVotes(!hadQuorum && rounds.hasQuorum(ballot));
     // Other votes change nothing that cannot wait for the node's timer.
     const mayDecide = kind === PROPOSAL || (!hadQuorum && rounds.mayHaveSeenAQuorum(round, kind));

@@ -10,7 +10,7 @@ import type { BusyChain } from "./busy.js";
 import { asChore } from "./chores.js";
 import { EVERYONE, toBitmap } from "./members.js";
 import { ALL } from "./parents.js";
-import type { Peer } from "./peer.js";
+import { byTime, type Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
 /** These have most credit, and have been first most often. The others are drawn anew in each U. */
@@ -52,8 +52,10 @@ export class Wants {
     this.noteAttention();
     const { connected } = this.peers;
     const shuffled = sample(connected, connected.size).filter(isSource);
-    const best = shuffled.toSorted((a, b) => b.credit - a.credit || b.firsts - a.firsts);
-    const sources = new Set([...best.slice(0, KEPT_SOURCES), ...shuffled]);
+    const best = shuffled.toSorted(
+      (a, b) => b.credit - a.credit || byTime(a, b) || b.firsts - a.firsts,
+    );
+    const sources = new Set([...best.slice(0, KEPT_SOURCES), ...shuffled.sort(byTime)]);
     this.sources = [...sources].slice(0, OFFER_SOURCES);
     for (const peer of this.peers.connected) peer.firsts /= 2;
     const { executor, pool } = this.node;
