@@ -1,4 +1,4 @@
-/** On a busy chain a node takes and makes fewer offers, and loses none by it (N9, N13). */
+/** What a node wants and offers on a busy chain, and while it or its peers are behind (N9, N13). */
 
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
@@ -7,9 +7,11 @@ import { test } from "node:test";
 import { shortId, ZERO_CHALLENGE, ZERO_HASH } from "../src/core/codec/block.js";
 import { Consensus, emptyChain } from "../src/core/consensus/consensus.js";
 import { hashOf } from "../src/core/crypto.js";
+import { REPORT_PRIORITY } from "../src/core/execution/priority.js";
 import type { Message } from "../src/network/messages.js";
 import { Offers } from "../src/network/offers.js";
 import { Peer } from "../src/network/peer.js";
+import { Routes } from "../src/network/routes.js";
 import { Wants } from "../src/network/wants.js";
 import { FULL_PRESET, genesisHeader } from "./program.js";
 import { newPool } from "./toy-pool.js";
@@ -23,7 +25,7 @@ function start(count: number) {
   const node = {
     consensus: new Consensus(genesis, emptyChain(genesis), [], begun),
     relays: true,
-    load: { leavesTransactions: false },
+    load: { leavesTransactions: false, standsAside: false },
     executor: { mostTransactions: () => Infinity },
     pool: { leastPriority: () => 0n },
   };
@@ -59,6 +61,44 @@ test("peers that are first with votes cannot take all four places", () => {
   chain.isBusy = true;
   for (const place of [0, 1, 2]) all[place].firsts = 1000;
   assert.equal(wanting(({ offers }) => offers).filter((place) => place > 2).length, 2);
+});
+
+test("a node that is behind wants only reports, except of a peer that asks", () => {
+  const { node, all, wanting } = start(20);
+  node.load.leavesTransactions = true;
+  all[7].route.asks = true;
+  assert.deepEqual(
+    wanting(({ leastPriority }) => leastPriority !== REPORT_PRIORITY),
+    [7],
+  );
+  assert.ok(wanting(({ offers }) => offers).includes(7));
+});
+
+test("peers that are short of time are its last sources, however early they once were", () => {
+  const { all, wanting } = start(20);
+  for (const peer of all.slice(4)) {
+    peer.wants.leastPriority = REPORT_PRIORITY;
+    peer.firsts = 1000;
+  }
+  const voting = () => wanting(({ members }) => members.length > 0);
+  assert.deepEqual(voting(), [0, 1, 2, 3]);
+  for (const peer of all) peer.wants.leastPriority = REPORT_PRIORITY;
+  assert.equal(voting().length, 4);
+});
+
+test("a node that is behind gives a distance of 1, so that askers turn to others", () => {
+  const { node, all } = start(1);
+  const sent: Message<"route">[] = [];
+  all[0].send = (it) => void sent.push(it as Message<"route">);
+  const parts = { on() {}, accepted: { on() {}, table: { byHash: new Map() } } };
+  const peers = { connected: new Set(all), on() {} };
+  const routes = new Routes(Object.assign(node, parts) as never, peers as never, () => false);
+  routes["isCentral"] = () => true;
+  for (node.load.standsAside of [false, true, false]) routes.review();
+  assert.deepEqual(
+    sent.map(({ distance, asks }) => `${distance} ${asks}`),
+    ["0 false", "1 false", "0 false"],
+  );
 });
 
 test("a client's payment does not wait with the offers that a node relays", () => {

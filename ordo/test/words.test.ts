@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter } from "node:events";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setImmediate as breathe } from "node:timers/promises";
 import { sealHeader, ZERO_CHALLENGE, ZERO_HASH, type Key } from "../src/core/codec/block.js";
 import { PREVOTE, voteMessage, wordMessage, type Word } from "../src/core/codec/votes.js";
@@ -30,7 +30,8 @@ function start() {
   const consensus = new Consensus(genesis, emptyChain(genesis), [signer], start);
   const sign = async (_: Key, message: Buffer) => members[0].sign(message);
   const node = Object.assign(new EventEmitter(), { consensus, sign }) as unknown as Core;
-  new Saying(Object.assign(node, { load: new Load(node) }));
+  const load = new Load(node);
+  new Saying(Object.assign(node, { load }));
   const { clock, set, tree } = consensus;
 
   async function saysAt(millis: number): Promise<string[]> {
@@ -44,14 +45,14 @@ function start() {
   }
 
   /** A child of the head becomes whole, and so many others prevote it. */
-  function receive(slot: number, prevotes: number) {
+  function receive(slot: number, prevotes: number, transactions = 0) {
     const parent = tree.head.header;
     const author = members[keys.indexOf(authors(genesis, keys, parent, slot)[0])];
     const place = { parentHash: parent.hash, number: parent.number + 1, slot, rank: 0 };
     const header = sealHeader({ ...genesis, ...place, announcement: null }, author);
     tree.add(header, "whole");
     tree.place();
-    node.emit("whole", header, []);
+    node.emit("whole", header, Array(transactions));
     consensus.enterRound(header.number);
     const target = { targetHash: header.hash, targetNumber: header.number };
     const ballot = { ...target, kind: PREVOTE, round: header.number, setId: set.id };
@@ -60,7 +61,7 @@ function start() {
     }
     return header;
   }
-  return { consensus, tree, signer, saysAt, receive };
+  return { consensus, tree, signer, load, saysAt, receive };
 }
 
 test("a key says one word for a slot, U/3 ahead, and is not able if that is late", async () => {
@@ -79,24 +80,73 @@ test("nor if it could not seal", async () => {
 test("nor while it is slow over a block, unless the others are too", async () => {
   for (const [prevotes, word] of [[1, "3 true"] as const, [2, "3 false"] as const]) {
     const { saysAt, receive } = start();
-    await saysAt(400);
+    await saysAt(370);
     receive(1, prevotes);
     assert.deepEqual(await saysAt(600), [word]);
   }
 });
 
-test("nor after three slow blocks among the last eight", async () => {
-  const { saysAt, receive, tree } = start();
-  const said = [];
-  for (let slot = 1; slot <= 9; slot++) {
-    await saysAt(300 * slot + 10);
-    const header = receive(slot, 2);
-    tree.add(header, "valid");
-    // No open slot is heavy, so it is never laden.
-    await saysAt(300 * slot + (slot <= 3 ? 200 : slot % 4 ? 100 : 20));
-    said.push(Number((await saysAt(300 * slot + 270))[0].endsWith("true")));
+/**
+ * A block comes in each slot. A quorum decides it at once, unless it is heavy for all.
+ * For each, gives "a" if the node then keeps up, "n" if not, and "L" if it also leaves payments alone.
+ */
+function importing(context: TestContext) {
+  context.mock.method(console, "log", () => {});
+  const { saysAt, receive, tree, load } = start();
+  let slot = 0;
+  return async (blocks: number, kind: "quick" | "slow" | "heavy", transactions = 1000) => {
+    let states = "";
+    for (const last = slot + blocks; slot++ < last;) {
+      await saysAt(300 * slot + 10);
+      tree.add(receive(slot, 1, transactions), "valid");
+      if (kind !== "heavy") tree.provenNumber = slot;
+      await saysAt(300 * slot + (kind === "quick" ? 20 : 240));
+      states += load.keepsUp ? "a" : load.leavesTransactions ? "L" : "n";
+    }
+    slot--;
+    return states;
+  };
+}
+
+test("nor while five of the last eight blocks were slow, but small ones cost it no pool", async (context) => {
+  const imports = importing(context);
+  assert.equal(await imports(6, "slow", 250), "aaaann");
+  assert.equal(await imports(5, "quick", 250), "nnnaa");
+});
+
+test("blocks that are heavy for all put no node behind", async (context) => {
+  assert.equal(await importing(context)(12, "heavy"), "a".repeat(12));
+});
+
+test("a node that is behind stays so for 8U, and for twice as long if it soon is again", async (context) => {
+  const imports = importing(context);
+  async function staysFor(blocks: number, thenQuick: number): Promise<void> {
+    assert.equal(await imports(5, "slow"), "aaaaL");
+    const states = await imports(blocks + thenQuick, "quick");
+    assert.equal(states, "L".repeat(blocks) + "a".repeat(thenQuick));
   }
-  assert.equal(said.join(""), "110000001");
+  await staysFor(27, 27);
+  await staysFor(27, 2);
+  await staysFor(54, 1);
+});
+
+test("authors that make empty blocks end its stay", async (context) => {
+  const imports = importing(context);
+  await imports(8, "slow");
+  assert.equal(await imports(7, "quick", 0), "LLLLLaa");
+});
+
+test("it leaves payments alone at once while a slow block has waited for U/2", async () => {
+  const { saysAt, receive, tree, load } = start();
+  await saysAt(310);
+  tree.add(receive(1, 2, 2001), "valid");
+  await saysAt(320);
+  await saysAt(610);
+  const header = receive(2, 2);
+  const leavesAt = async (millis: number) => (await saysAt(millis)) && load.leavesTransactions;
+  assert.deepEqual([await leavesAt(1109), await leavesAt(1110)], [false, true]);
+  tree.add(header, "valid");
+  assert.equal(await leavesAt(1120), false);
 });
 
 /** Up to slot 8, each block takes so long. It then stands just before the words of slot 10 are due. */

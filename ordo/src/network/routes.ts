@@ -81,14 +81,16 @@ export class Routes {
     const chosen = hasKey || isLost ? all : nearest;
     if (!node.relays) node.restedMillis = performance.now();
     node.relays = !isInArrears && (hasNeed || isAsked || distance === NO_WAY);
+    // Those who ask then turn to a quicker member, if they have one.
+    const given = Math.max(distance, Number(node.load.standsAside));
     for (const peer of all) {
       const isOnTheWay = hasNeed || (isAsked && peer.route.distance < distance);
       const isChosen = distance > 0 && isOnTheWay && chosen.includes(peer);
       const asks = !isOut && (this.isStuck || isChosen);
       const told = this.told.get(peer);
-      if (told?.distance === distance && told.asks === asks) continue;
-      this.told.set(peer, { distance, asks });
-      peer.send({ type: "route", distance, asks });
+      if (told?.distance === given && told.asks === asks) continue;
+      this.told.set(peer, { distance: given, asks });
+      peer.send({ type: "route", distance: given, asks });
     }
   }
 

@@ -29,6 +29,8 @@ export class Load {
   private stay = { units: 0, untilTimer: -Infinity };
   private behindAtTimer = -Infinity;
   private isBehind = false;
+  /** It is behind, and a pool would cost it much. */
+  standsAside = false;
   /** It wants no transactions that have another way to an author. */
   leavesTransactions = false;
 
@@ -103,12 +105,13 @@ export class Load {
     if (isPoolingCheap) this.stay.untilTimer = -Infinity;
     this.isBehind = areSlow || clock.timer < this.stay.untilTimer;
     if (this.isBehind) this.behindAtTimer = clock.timer;
-    // By the fifth slow block, more may wait than it can ever make up.
     const mayGain = !isPoolingCheap && signers.some(({ key }) => set.has(key));
-    const leaves = mayGain && (this.isBehind || this.hasSlowBlock(slots.U / 2));
-    if (leaves === this.leavesTransactions) return;
-    this.leavesTransactions = leaves;
-    if (leaves) report("too slow for these blocks: it leaves pooling and authoring to others");
+    // By the fifth slow block, more may wait than it can ever make up.
+    this.leavesTransactions = mayGain && (this.isBehind || this.hasSlowBlock(slots.U / 2));
+    if (this.standsAside === (mayGain && this.isBehind)) return;
+    this.standsAside = !this.standsAside;
+    if (this.standsAside)
+      report("too slow for these blocks: it leaves pooling and authoring to others");
     else report("it pools others' transactions again");
   }
 
