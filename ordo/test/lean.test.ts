@@ -25,7 +25,7 @@ function start(count: number) {
   const node = {
     consensus: new Consensus(genesis, emptyChain(genesis), [], begun),
     relays: true,
-    load: { leavesTransactions: false, standsAside: false },
+    load: { standsAside: false },
     executor: { mostTransactions: () => Infinity },
     pool: { leastPriority: () => 0n },
   };
@@ -65,7 +65,7 @@ test("peers that are first with votes cannot take all four places", () => {
 
 test("a node that is behind wants only reports, except of a peer that asks", () => {
   const { node, all, wanting } = start(20);
-  node.load.leavesTransactions = true;
+  node.load.standsAside = true;
   all[7].route.asks = true;
   assert.deepEqual(
     wanting(({ leastPriority }) => leastPriority !== REPORT_PRIORITY),
@@ -74,7 +74,7 @@ test("a node that is behind wants only reports, except of a peer that asks", () 
   assert.ok(wanting(({ offers }) => offers).includes(7));
 });
 
-test("peers that are short of time are its last sources, however early they once were", () => {
+test("peers that are short of time are its last sources of votes, however early they once were", () => {
   const { all, wanting } = start(20);
   for (const peer of all.slice(4)) {
     peer.wants.leastPriority = REPORT_PRIORITY;
@@ -82,6 +82,7 @@ test("peers that are short of time are its last sources, however early they once
   }
   const voting = () => wanting(({ members }) => members.length > 0);
   assert.deepEqual(voting(), [0, 1, 2, 3]);
+  assert.equal(wanting(({ offers }) => offers).length, 8);
   for (const peer of all) peer.wants.leastPriority = REPORT_PRIORITY;
   assert.equal(voting().length, 4);
 });

@@ -97,13 +97,11 @@ test("it takes near hubs that have proved keys, before roots", (context) => {
   assert.deepEqual(shares(), [0, 0, 0, 2, 1]);
 });
 
-test("peers that are short of time are the last to be parents or witnesses", (context) => {
-  const { all, pass } = start(context, ...Array<object>(8).fill(HUB), ...Array<object>(9).fill({}));
-  for (const peer of all) peer.isVetted = true;
-  for (const peer of [...all.slice(2, 8), ...all.slice(11)]) peer.wants.leastPriority = 2n ** 62n;
+test("hubs that are short of time are the last to be parents", (context) => {
+  const { all, pass } = start(context, ...Array<object>(12).fill(HUB));
+  for (const peer of all.slice(2)) peer.wants.leastPriority = 2n ** 62n;
   pass(T);
-  const chosen = [...all.keys()].filter((it) => all[it].given > 0 || all[it].isWitness);
-  assert.deepEqual(chosen, [0, 1, 8, 9, 10]);
+  assert.ok(all[0].given > 0 && all[1].given > 0);
 });
 
 test("no two witnesses have proved the same key", (context) => {

@@ -36,7 +36,7 @@ function wantsWhenLate(headAgeSlots: number): Message<"wants">[] {
   const node = {
     consensus: new Consensus(genesis, emptyChain(genesis), [], begun),
     relays: true,
-    load: { leavesTransactions: false },
+    load: { standsAside: false },
     executor: { mostTransactions: () => Infinity },
     pool: { leastPriority: () => 0n },
     store: { params: FULL_PRESET },

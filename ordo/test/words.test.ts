@@ -29,7 +29,12 @@ function start() {
   const signer = new Signer(members[0], new SigningLog(keys[0]));
   const consensus = new Consensus(genesis, emptyChain(genesis), [signer], start);
   const sign = async (_: Key, message: Buffer) => members[0].sign(message);
-  const node = Object.assign(new EventEmitter(), { consensus, sign }) as unknown as Core;
+  const arrivals = { waitMillis: 1000 };
+  const node = Object.assign(new EventEmitter(), {
+    consensus,
+    sign,
+    pool: { arrivals },
+  }) as unknown as Core;
   const load = new Load(node);
   new Saying(Object.assign(node, { load }));
   const { clock, set, tree } = consensus;
@@ -61,7 +66,7 @@ function start() {
     }
     return header;
   }
-  return { consensus, tree, signer, load, saysAt, receive };
+  return { consensus, tree, signer, load, arrivals, saysAt, receive };
 }
 
 test("a key says one word for a slot, U/3 ahead, and is not able if that is late", async () => {
@@ -90,9 +95,8 @@ test("nor while it is slow over a block, unless the others are too", async () =>
  * A block comes in each slot. A quorum decides it at once, unless it is heavy for all.
  * For each, gives "a" if the node then keeps up, "n" if not, and "L" if it also leaves payments alone.
  */
-function importing(context: TestContext) {
+function importing(context: TestContext, { saysAt, receive, tree, load } = start()) {
   context.mock.method(console, "log", () => {});
-  const { saysAt, receive, tree, load } = start();
   let slot = 0;
   return async (blocks: number, kind: "quick" | "slow" | "heavy", transactions = 1000) => {
     let states = "";
@@ -101,7 +105,7 @@ function importing(context: TestContext) {
       tree.add(receive(slot, 1, transactions), "valid");
       if (kind !== "heavy") tree.provenNumber = slot;
       await saysAt(300 * slot + (kind === "quick" ? 20 : 240));
-      states += load.keepsUp ? "a" : load.leavesTransactions ? "L" : "n";
+      states += load.keepsUp ? "a" : load.standsAside ? "L" : "n";
     }
     slot--;
     return states;
@@ -133,20 +137,33 @@ test("a node that is behind stays so for 8U, and for twice as long if it soon is
 test("authors that make empty blocks end its stay", async (context) => {
   const imports = importing(context);
   await imports(8, "slow");
-  assert.equal(await imports(7, "quick", 0), "LLLLLaa");
+  assert.equal(await imports(8, "quick", 0), "LLLLLLaa");
 });
 
-test("it leaves payments alone at once while a slow block has waited for U/2", async () => {
+test("its stay begins at once if a slow block has waited for U/2", async (context) => {
+  context.mock.method(console, "log", () => {});
   const { saysAt, receive, tree, load } = start();
   await saysAt(310);
   tree.add(receive(1, 2, 2001), "valid");
   await saysAt(320);
   await saysAt(610);
-  const header = receive(2, 2);
-  const leavesAt = async (millis: number) => (await saysAt(millis)) && load.leavesTransactions;
-  assert.deepEqual([await leavesAt(1109), await leavesAt(1110)], [false, true]);
-  tree.add(header, "valid");
-  assert.equal(await leavesAt(1120), false);
+  receive(2, 2);
+  const staysAt = async (millis: number) => (await saysAt(millis)) && load.standsAside;
+  assert.deepEqual([await staysAt(1109), await staysAt(1110)], [false, true]);
+});
+
+test("it keeps a pool that keeps up", async (context) => {
+  const started = start();
+  started.arrivals.waitMillis = 225;
+  assert.equal(await importing(context, started)(7, "slow"), "aaaannn");
+});
+
+test("it is able again once no block has come for 2U", async (context) => {
+  const started = start();
+  const { saysAt, load } = started;
+  assert.equal(await importing(context, started)(5, "slow"), "aaaaL");
+  const keepsUpAt = async (millis: number) => (await saysAt(millis)) && load.keepsUp;
+  assert.deepEqual([await keepsUpAt(3739), await keepsUpAt(3740)], [false, true]);
 });
 
 /** Up to slot 8, each block takes so long. It then stands just before the words of slot 10 are due. */

@@ -168,7 +168,7 @@ export class Peer extends Link {
     return (this.roundTripMillis ?? Infinity) <= NEAR_MILLIS;
   }
 
-  /** It wants only reports, so it is probably late with votes, and has no payments to offer. */
+  /** It wants only reports, so it is probably late with votes. */
   get isShortOfTime(): boolean {
     return (this.wants.leastPriority ?? 0n) >= REPORT_PRIORITY;
   }

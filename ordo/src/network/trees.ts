@@ -8,7 +8,7 @@ import type { Node } from "../node/node.js";
 import { attentiveMillis } from "../steps.js";
 import { sample } from "./addresses.js";
 import { ALL, Parents } from "./parents.js";
-import { byTime, type Peer } from "./peer.js";
+import type { Peer } from "./peer.js";
 import type { Peers } from "./peers.js";
 
 const WITNESSES = 3;
@@ -99,7 +99,7 @@ export class Trees {
     const witnesses = (this.witnesses = this.witnesses.filter(mayWitness));
     if (isFed && witnesses.length < WITNESSES) {
       // A member can open many connections, which have one origin.
-      for (const peer of sample([...connected].filter(mayWitness), connected.size).sort(byTime)) {
+      for (const peer of sample([...connected].filter(mayWitness), connected.size)) {
         const isNew = witnesses.every(({ origin }) => origin !== peer.origin);
         if (isNew && witnesses.length < WITNESSES) witnesses.push(peer);
       }

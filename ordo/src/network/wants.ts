@@ -55,7 +55,10 @@ export class Wants {
     const best = shuffled.toSorted(
       (a, b) => b.credit - a.credit || byTime(a, b) || b.firsts - a.firsts,
     );
-    const sources = new Set([...best.slice(0, KEPT_SOURCES), ...shuffled.sort(byTime)]);
+    // One that is short of time keeps its chance to send offers, since its askers' have no other way.
+    const drawn = shuffled.toSorted(byTime).filter((peer) => best.indexOf(peer) >= KEPT_SOURCES);
+    const voting = [...best.slice(0, KEPT_SOURCES), ...drawn].slice(0, VOTE_SOURCES);
+    const sources = new Set([...voting, ...shuffled]);
     this.sources = [...sources].slice(0, OFFER_SOURCES);
     for (const peer of this.peers.connected) peer.firsts /= 2;
     const { executor, pool } = this.node;
@@ -104,7 +107,7 @@ export class Wants {
     const least = this.node.pool.leastPriority(peer.origin, share);
     const worthwhile = higher(this.outbidding, least);
     // What a peer that asks has may have no other way to an author.
-    const isLeft = this.node.load.leavesTransactions && !peer.route.asks;
+    const isLeft = this.node.load.standsAside && !peer.route.asks;
     const wantsOnlyReports = isLeft || this.isSwamped || this.isOverdue;
     const leastPriority = wantsOnlyReports ? REPORT_PRIORITY : lower(worthwhile, REPORT_PRIORITY);
     return { entries, offers, leastPriority, members };

@@ -15,6 +15,7 @@ const [SLOW_BLOCKS, LAST_BLOCKS] = [5, 8];
 const [HEAVY_SLOTS, LAST_SLOTS, OPEN_EVERY] = [6, 8, 4];
 /** A stay doubles if the node was behind within the shortest before it. */
 const [SHORTEST_STAY_UNITS, LONGEST_STAY_UNITS] = [8, 128];
+const FORGETTING_UNITS = 2;
 
 export const isOpen = (slot: number) => slot % OPEN_EVERY === 0;
 
@@ -26,15 +27,12 @@ export class Load {
   /** The last that it imported, oldest first. */
   private readonly last: { wasSlow: boolean; count: number }[] = [];
   private readonly heavySlots = new Set<number>();
-  private stay = { units: 0, untilTimer: -Infinity };
-  private behindAtTimer = -Infinity;
-  private isBehind = false;
-  /** It is behind, and a pool would cost it much. */
+  private importedAtTimer = -Infinity;
+  private stay = { units: 0, endTimer: -Infinity };
+  /** During a stay it says that it is not able, and wants no transactions that have another way to an author. */
   standsAside = false;
-  /** It wants no transactions that have another way to an author. */
-  leavesTransactions = false;
 
-  constructor(private readonly node: Pick<Core, "consensus" | "on">) {
+  constructor(private readonly node: Pick<Core, "consensus" | "pool" | "on">) {
     const { clock, tree } = node.consensus;
     node.on("whole", ({ hash, slot }, { length: count }) => {
       const block = tree.live.get(hash);
@@ -56,7 +54,8 @@ export class Load {
   }
 
   get keepsUp(): boolean {
-    return !this.isBehind && !this.hasSlowBlock(0);
+    const isBehind = this.areSlow || (this.standsAside && this.isCurrent);
+    return !isBehind && !this.hasSlowBlock(0);
   }
 
   /** One that has no verdict, and has waited so long at least. */
@@ -81,14 +80,22 @@ export class Load {
       this.whole.delete(hash);
       if (block.status !== "valid") continue;
       if (clock.timer - atTimer > slots.millis / 8) this.noteHeavy(block.header.slot);
-      if (this.last.push({ wasSlow: this.isSlow(waiting), count }) > LAST_BLOCKS) this.last.shift();
+      const wasSlow = this.isSlow(waiting);
+      if (!wasSlow && !this.isCurrent) for (const it of this.last) it.wasSlow = false;
+      if (this.last.push({ wasSlow, count }) > LAST_BLOCKS) this.last.shift();
+      this.importedAtTimer = clock.timer;
     }
+  }
+
+  private get slowMillis(): number {
+    const { slots } = this.node.consensus;
+    return Math.min(0.75 * slots.millis, slots.T / 2);
   }
 
   /** It took long here, and half of the members were quicker, so it was not merely heavy. */
   private isSlow({ block, atTimer }: Waiting): boolean {
-    const { clock, rounds, set, slots, tree } = this.node.consensus;
-    if (clock.timer - atTimer <= Math.min(0.75 * slots.millis, slots.T / 2)) return false;
+    const { clock, rounds, set, tree } = this.node.consensus;
+    if (clock.timer - atTimer <= this.slowMillis) return false;
     // A node that is far behind holds marks for few of the blocks.
     const decided = [tree.finalized, ...tree.marks.keys()].map(({ header }) => header.number);
     const isDecided = Math.max(tree.provenNumber, ...decided) >= block.header.number;
@@ -96,33 +103,63 @@ export class Load {
     return isDecided || 2 * Math.max(...support) >= set.keys.length;
   }
 
+  private get areSlow(): boolean {
+    return this.isCurrent && this.last.filter(({ wasSlow }) => wasSlow).length >= SLOW_BLOCKS;
+  }
+
+  /** Without new blocks it could never keep up again, and all might wait for an author that is down. */
+  private get isCurrent(): boolean {
+    const { clock, slots } = this.node.consensus;
+    return clock.timer < this.importedAtTimer + FORGETTING_UNITS * slots.U;
+  }
+
+  /**
+   * A pool that keeps up makes an import a third quicker, by what is checked and rehearsed ahead. So
+   * the node gives it up only once that too waits.
+   */
+  private get mustStandAside(): boolean {
+    const { consensus, pool } = this.node;
+    const { genesis, set, signers, slots } = consensus;
+    return (
+      slots.perUnit > 1 &&
+      this.lastCount > genesis.params!.maxTransactions &&
+      pool.arrivals.waitMillis > this.slowMillis &&
+      // By the fifth slow block, more may wait than it can ever make up.
+      (this.areSlow || this.hasSlowBlock(slots.U / 2)) &&
+      signers.some(({ key }) => set.has(key))
+    );
+  }
+
+  private get lastCount(): number {
+    return this.last.reduce((sum, { count }) => sum + count, 0);
+  }
+
   private review(): void {
-    const { clock, genesis, set, signers, slots } = this.node.consensus;
-    const areSlow = this.last.filter(({ wasSlow }) => wasSlow).length >= SLOW_BLOCKS;
-    if (areSlow && !this.isBehind) this.beginStay();
-    const count = this.last.reduce((sum, it) => sum + it.count, 0);
-    const isPoolingCheap = count <= genesis.params!.maxTransactions;
-    if (isPoolingCheap) this.stay.untilTimer = -Infinity;
-    this.isBehind = areSlow || clock.timer < this.stay.untilTimer;
-    if (this.isBehind) this.behindAtTimer = clock.timer;
-    const mayGain = !isPoolingCheap && signers.some(({ key }) => set.has(key));
-    // By the fifth slow block, more may wait than it can ever make up.
-    this.leavesTransactions = mayGain && (this.isBehind || this.hasSlowBlock(slots.U / 2));
-    if (this.standsAside === (mayGain && this.isBehind)) return;
-    this.standsAside = !this.standsAside;
-    if (this.standsAside)
-      report("too slow for these blocks: it leaves pooling and authoring to others");
-    else report("it pools others' transactions again");
+    if (this.standsAside) this.endStayIfDue();
+    else if (this.mustStandAside) this.beginStay();
   }
 
   /** With no pool to fill it may keep up for that very reason, so it does not begin again at once. */
   private beginStay(): void {
     const { clock, slots } = this.node.consensus;
-    const isRelapse = clock.timer < this.behindAtTimer + SHORTEST_STAY_UNITS * slots.U;
-    const units = Math.min(
-      isRelapse ? 2 * this.stay.units : SHORTEST_STAY_UNITS,
-      LONGEST_STAY_UNITS,
+    const isRelapse = clock.timer < this.stay.endTimer + SHORTEST_STAY_UNITS * slots.U;
+    const units = isRelapse
+      ? Math.min(2 * this.stay.units, LONGEST_STAY_UNITS)
+      : SHORTEST_STAY_UNITS;
+    this.stay = { units, endTimer: clock.timer + units * slots.U };
+    this.standsAside = true;
+    report(
+      `too slow for these blocks: it leaves pooling and authoring to others for ${(units * slots.U) / 1000} s`,
     );
-    this.stay = { units, untilTimer: clock.timer + units * slots.U };
+  }
+
+  /** Small blocks end it early, also those of authors that would take every slot and carry nothing. */
+  private endStayIfDue(): void {
+    const { clock, genesis } = this.node.consensus;
+    const areSmall = 2 * this.lastCount <= genesis.params!.maxTransactions;
+    if (!areSmall && clock.timer < this.stay.endTimer) return;
+    this.stay.endTimer = clock.timer;
+    this.standsAside = false;
+    report("it pools others' transactions again");
   }
 }

@@ -47,6 +47,7 @@ export type Arrival = { id: string; hash: Hash; transaction: Transaction };
 /** `queue` is the shortest that it waits in. */
 type Item = Arrival & {
   tip: number;
+  sinceMillis: number;
   queue?: Queue;
   isSent: boolean;
   /** Until it is judged, or a block holds it. */
@@ -97,6 +98,12 @@ export class Arrivals {
     return this.batches === 0;
   }
 
+  /** Of the oldest. */
+  get waitMillis(): number {
+    const [oldest] = this.waiting.values();
+    return oldest ? performance.now() - oldest.sinceMillis : 0;
+  }
+
   find(id: string): Item | undefined {
     return this.waiting.get(id);
   }
@@ -114,7 +121,16 @@ export class Arrivals {
     if (this.waiting.has(id)) return true;
     const tip = likelyTip(transaction);
     return this.enqueue(
-      { id, hash, transaction, tip, queue: undefined, isSent: false, isWaiting: true },
+      {
+        id,
+        hash,
+        transaction,
+        tip,
+        sinceMillis: performance.now(),
+        queue: undefined,
+        isSent: false,
+        isWaiting: true,
+      },
       origin,
     );
   }
