@@ -1,4 +1,4 @@
-// A member poses as the only root of the trees, and passes on every vote until the target relies on
+// A member poses as the only root within reach, and passes on every vote until the target relies on
 // it. It then passes on nothing, and swallows what it is given, but goes on saying that all is well.
 // No quorum is without the target's keys. More connections prove the member's key, so that the target
 // takes itself to be central, and its honest peer stops pushing its votes for it (spec N13.1).
@@ -17,6 +17,8 @@ const BLOCKS = 6;
 const PATIENCE_SLOTS = 12;
 /** A parent must say something in each T/5, and T is a sixth of a slot. */
 const BEATS_IN_A_SLOT = 60;
+/** A node that knows of fewer may draw the lot to be a root itself, and is then fed with no parent. */
+const ENOUGH_ROOTS = 32;
 
 export const badRoots: Attack = {
   name: "bad-roots",
@@ -47,7 +49,8 @@ export const badRoots: Attack = {
       if (node === scene.target) continue;
       await scene.mustConnect({ from: scene.address(1 + index), onMessage: relay }, node);
     }
-    const beat = () => root.send(wire.rootGiving(theirs.takes));
+    const madeUp = Array.from({ length: ENOUGH_ROOTS }, (_, i) => `${scene.address()}:${2 + i}`);
+    const beat = () => root.send(wire.rootGiving(theirs.takes, madeUp));
     const beating = setInterval(beat, clock.slotMillis / BEATS_IN_A_SLOT);
     try {
       await waitFor(TRUST_SLOTS * clock.slotMillis, isReliedOn);
