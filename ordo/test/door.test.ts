@@ -7,6 +7,7 @@ import { test, type TestContext } from "node:test";
 import type { Params } from "../src/core/codec/block.js";
 import { Slots } from "../src/core/consensus/slots.js";
 import { hashOf } from "../src/core/crypto.js";
+import type { Validation } from "../src/core/execution/validation.js";
 import type { Node } from "../src/node/node.js";
 import { Door } from "../src/pool/door.js";
 import { restored } from "../src/pool/kept.js";
@@ -34,13 +35,11 @@ function start(context: TestContext) {
   /** Gives whether the door let it pass. */
   function send(text: string, address = "flood", queuedMillis = 0): boolean {
     if (door.refusal(transaction(text), address, queuedMillis)) return false;
-    const isNew = !accepted.table.byHash.has(hashOf(transaction(text)));
-    if (!toy.accept(text, address) && isNew)
-      door.noteTaken(
-        accepted.table.byHash.get(hashOf(transaction(text)))!,
-        transaction(text),
-        address,
-      );
+    const bytes = transaction(text);
+    const refusal = (valid: Validation) => door.refusalForGap(bytes, valid, address);
+    const taken = accepted.accept(bytes, { origin: address, isOwn: true, refusal });
+    if ("why" in taken) return !taken.retryMillis;
+    if (taken.isNew) door.noteTaken(accepted.table.byHash.get(taken.hash)!, bytes, address);
     return true;
   }
   const fresh = (length: number) => Array.from({ length }, () => `s${senders++} 0`);
@@ -71,6 +70,8 @@ function start(context: TestContext) {
     /** Gives how many passed. */
     flood: (count: number, address?: string) =>
       fresh(count).filter((it) => send(it, address)).length,
+    /** From the next head on, what is validated outranks all before it. */
+    raisePrice: () => void (nonces.bonus = 1),
     wait: (more: number) => void (millis += more),
     finalize: (body: string[]) => toy.finalize(nonces, body),
   };
@@ -95,14 +96,28 @@ test("a flood is refused unvalidated once it would take SOON, and blocks above F
   );
 });
 
-test("the bound follows the pace, and shrinks with each block that passes one over", async (context) => {
+test("the bound follows the pace, and shrinks with each full block that passes one over", async (context) => {
   const { flood, submit, carry } = start(context);
-  await carry(8, 1500);
+  await carry(8, 1800);
   submit("passed-over 0");
-  await carry(5, 1500);
-  assert.equal(flood(9000), 3 * 1500 - 1);
-  await carry(3, 1500);
+  await carry(5, 1800);
+  assert.equal(flood(9000), 3 * 1800 - 1);
+  await carry(3, 1800);
   assert.equal(flood(9000, "another"), 16);
+});
+
+test("blocks that had space give no age, unless they have left m/16 places for over U", async (context) => {
+  for (const [left, age] of [
+    [124, 0],
+    [125, 3],
+  ]) {
+    await context.test(`with ${left} left`, async (context) => {
+      const { flood, submit, fresh, carry } = start(context);
+      submit(...fresh(left));
+      await carry(5, 1);
+      assert.equal(flood(9000), FIRST_BOUND - age * 1024 - left);
+    });
+  }
 });
 
 test("what has waited for over 64 blocks gives the backlog no age", async (context) => {
@@ -111,13 +126,13 @@ test("what has waited for over 64 blocks gives the backlog no age", async (conte
   await carry(64, 1);
   const late = flood(9000);
   await carry(1, 1);
-  assert.deepEqual([late, flood(9000)], [16, 3.5 * 2048 - 216]);
+  assert.deepEqual([late, flood(9000)], [16, FIRST_BOUND - 216]);
 });
 
 test("a little that is passed over closes nothing", async (context) => {
   const { flood, submit, fresh, carry } = start(context);
   submit(...fresh(25));
-  await carry(20, 1);
+  await carry(20, 1800);
   assert.equal(flood(9000), 2000 / 16 - 25);
 });
 
@@ -133,27 +148,60 @@ test("heavy transactions count by their places, in the pool, in blocks and for t
   assert.equal(passed("another"), Math.ceil((3.5 * 2048) / 40) - 156);
 });
 
-test("once what expires has waited LATE, only light addresses pass, and only a little at each head", async (context) => {
-  const { send, submit, fresh, carry } = start(context);
-  const tills = () => fresh(300).filter((it) => send(it, it)).length;
+test("once what expires has waited LATE, only what outranks it passes, up to m/4 places", async (context) => {
+  const { send, submit, fresh, carry, include, raisePrice } = start(context);
+  const tills = () => fresh(600).filter((it) => send(it, it));
   submit(...fresh(200).map((it) => `${it} 0 4000`));
-  await carry(15, 1);
-  assert.equal(tills(), 300);
+  await carry(17, 1);
+  assert.equal(tills().length, 600);
   await carry(1, 1);
-  assert.equal(tills(), 2000 / 16);
+  assert.equal(tills().length, 0);
+  raisePrice();
   await carry(1, 1);
-  assert.equal(tills(), 2000 / 16);
+  submit(...fresh(100));
+  const leading = tills();
+  assert.equal(leading.length, 400, "what peers sent counts too");
+  await carry(1, 1);
+  assert.equal(tills().length, 0);
+  await include(leading);
+  assert.equal(tills().length, 400);
 });
 
-test("an address with a pace then has half of that little", async (context) => {
-  const { send, submit, fresh, flood, include, finalize } = start(context);
+test("beside those that expire, m/16 places are for those that never do, whatever their rank", (context) => {
+  const { send, submit, fresh } = start(context);
+  const tills = (era: string) => fresh(300).filter((it) => send(it + era, it)).length;
+  submit(...fresh(260).map((it) => `${it} 0 4000 100`), ...fresh(25));
+  assert.deepEqual([tills(" 0 4000"), tills("")], [0, 100]);
+});
+
+test("an address leads only at its own pace, and only 16 of its others are validated for each head", async (context) => {
+  const { send, submit, fresh, flood, include, finalize, carry, raisePrice, validated } =
+    start(context);
   const own = fresh(400);
   assert.ok(own.every((it) => send(it, "shop")));
   await include(own);
   await finalize(own);
-  submit(...fresh(260).map((it) => `${it} 0 4000 100`));
-  assert.deepEqual([flood(300, "newcomer"), flood(300, "shop")], [16, Math.ceil(2000 / 32) - 16]);
-  assert.equal(fresh(300).filter((it) => send(it, it)).length, 2000 / 16 - 63);
+  submit(...fresh(260).map((it) => `${it} 0 4000 100`), ...fresh(125));
+  validated.length = 0;
+  assert.deepEqual([flood(300, "shop"), validated.length], [0, 16]);
+  raisePrice();
+  await carry(1, 1);
+  assert.deepEqual([flood(300, "newcomer"), flood(600, "shop")], [16, 500 - 16]);
+});
+
+test("an address whose own queue is old still leads beside a backlog that ranks lower", async (context) => {
+  const { send, submit, fresh, flood, include, finalize, carry, raisePrice } = start(context);
+  assert.ok(fresh(20).every((it) => send(it, "shop")));
+  await carry(8, 1);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(9000));
+  assert.equal(flood(100, "shop"), 0);
+  raisePrice();
+  await carry(1, 1);
+  assert.equal(flood(600, "shop"), 500);
 });
 
 test("one sender's heavy run does not make the expiring long, as many senders' would", (context) => {
@@ -165,14 +213,14 @@ test("one sender's heavy run does not make the expiring long, as many senders' w
   assert.equal(tills(), 0);
 });
 
-test("the whole of that run counts once it has waited SOON", async (context) => {
+test("the whole of that run counts once it has waited SOON, but only its first against a sender's next", async (context) => {
   const { send, submit, fresh, carry } = start(context);
-  const tills = () => fresh(200).filter((it) => send(it, it)).length;
+  const tills = () => fresh(300).filter((it) => send(it, it)).length;
   submit(...run("heavy", 0, 260).map((it) => `${it} 4000 100`));
-  await carry(7, 1);
-  assert.equal(tills(), 200);
+  await carry(9, 1);
+  assert.equal(tills(), 300);
   await carry(1, 1);
-  assert.equal(tills(), 2000 / 16);
+  assert.deepEqual([send("deep 1", "till"), tills()], [false, 500 - 100 - 300]);
 });
 
 test("an era must outlast the ready places twice, and LATE and 8 blocks while the node is crowded", (context) => {
@@ -204,6 +252,66 @@ test("a gap can be filled below a kept transaction that is not pooled", (context
   );
   accepted.table.remove(accepted.table.record({ sender: "gap", nonce: 5 })[0]!);
   assert.ok(!send("gap 5"));
+});
+
+test("a far nonce with an era needs room for its gap, which is then taken whenever it comes", (context) => {
+  const { send, flood } = start(context);
+  const payout = (nonce: number) => send(`payer ${nonce} 0 4000 40`, "shop");
+  const nonces = (from: number, length: number) => Array.from({ length }, (_, it) => from + it);
+  assert.ok(nonces(0, 180).every(payout));
+  // That leaves 992 places.
+  assert.deepEqual([204, 203].map(payout), [false, true]);
+  assert.ok(send("lasting 9000", "shop"));
+  flood(9000);
+  assert.ok(nonces(180, 23).reverse().every(payout));
+});
+
+test("a claim of 16 places or more needs an era of LATE and 8 blocks", (context) => {
+  const { send } = start(context);
+  const passes = ["a 15 0 23", "b 14 0 23", "c 15 0 24"].map((it) => send(it, it));
+  assert.deepEqual(passes, [false, true, true]);
+});
+
+test("claims add up for 2U, and the addresses that have any share the room", (context) => {
+  const { send, wait } = start(context);
+  const far = (sender: string, nonce: number, address: string) =>
+    send(`${sender} ${nonce} 0 4000`, address);
+  assert.deepEqual(
+    [far("a", 5000, "one"), far("b", 3190, "one"), far("b", 3189, "one")],
+    [true, false, true],
+  );
+  assert.deepEqual([far("c", 4095, "two"), far("c", 4094, "two")], [false, true]);
+  wait(1999);
+  assert.ok(!far("d", 8000, "one"));
+  wait(1);
+  assert.ok(far("d", 8000, "one"));
+});
+
+test("beside a backlog an address may claim 15 places, or what its own pace carries", async (context) => {
+  const { send, submit, fresh, include, finalize } = start(context);
+  const own = fresh(400);
+  assert.ok(own.every((it) => send(it, "shop")));
+  await include(own);
+  await finalize(own);
+  submit(...fresh(9000));
+  assert.deepEqual(
+    [15, 14].map((it) => send(`a ${it} 0 4000`, "till")),
+    [false, true],
+  );
+  assert.deepEqual(
+    [3199, 3198].map((it) => send(`b ${it} 0 4000`, "shop")),
+    [false, true],
+  );
+});
+
+test("a light one far ahead lets no heavy one in that would wait LATE, though a rival passes", (context) => {
+  const { send } = start(context);
+  assert.ok(send("payer 1000 0 4000"));
+  assert.deepEqual(
+    [164, 163].map((it) => send(`payer ${it} 0 4000 100`)),
+    [false, true],
+  );
+  assert.ok(send("payer 1000 1 4000 100"));
 });
 
 test("in a flood there still pass a repeat, a gap's filler, a rival, a higher tip and a light user", async (context) => {

@@ -9,6 +9,7 @@ import type { Transaction, Witness } from "../core/codec/block.js";
 import { byteLength, EMPTY, encode, fromHex, toHex, tryDecode, u64 } from "../core/codec/scale.js";
 import { contextAfter, MAX_TRANSACTION_BYTES } from "../core/execution/execution.js";
 import type { Draft, Rejected, TracedCall, Valid, Verdict } from "../core/execution/execution.js";
+import { wouldAbort } from "../core/execution/dry-run.js";
 import { eraOf, Name, nameByLayout } from "../core/execution/names.js";
 import { placesOf } from "../core/execution/places.js";
 import { authors } from "../core/execution/schedule.js";
@@ -216,7 +217,7 @@ export class Chain {
     );
   }
 
-  /** For one that will soon be validated, so that other threads check its signature meanwhile. */
+  /** For one that will soon be validated, so that its signature shares a batch with others. */
   foresee(at: Header, transaction: Transaction): void {
     const assumed: Assumption[] = [];
     this.foreseen.set(transaction, {
@@ -232,6 +233,11 @@ export class Chain {
     return { program, state, context, fuel: this.store.params.admitFuel };
   }
 
+  /** R1 */
+  wouldAbort(at: Header, transaction: Buffer): boolean {
+    return wouldAbort(this.asking(at), transaction);
+  }
+
   /** R5.1 */
   placesOf(at: Header, transaction: Transaction): number {
     return placesOf(this.asking(at), this.store.params, transaction);
@@ -240,7 +246,7 @@ export class Chain {
   validate(at: Header, transaction: Transaction): Answer {
     const early = this.foreseen.get(transaction);
     if (early) this.foreseen.delete(transaction);
-    const holds = early?.at === at && early.assumed.every(({ isValid }) => isValid);
+    const holds = early && early.assumed.every(({ isValid }) => isValid) && early.at === at;
     return validationIn(holds ? early.outcome : askToValidate(this.asking(at), transaction));
   }
 

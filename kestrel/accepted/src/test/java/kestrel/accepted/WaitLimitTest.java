@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import kestrel.crypto.KnownBug;
+import kestrel.execution.Validity;
 import kestrel.protocol.block.Block;
 import kestrel.protocol.block.Transaction;
 import kestrel.protocol.wire.CopyName;
@@ -81,6 +81,47 @@ class WaitLimitTest extends RecordsFixture {
         () -> pool.queues().remove(requireNonNull(pool.known().get(later.hash()).pooled())));
     floodUntilRefused();
     assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isEqualTo(new SubmitResult.Added());
+  }
+
+  @Test
+  void aNonceIsTakenBehindAGapOnlyIfThereIsRoomForTheGap() {
+    chain.lastBlock = 64;
+    assertThat(submitPayout(WALLET, 120, TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submitPayout(WALLET, 30, TILL).isTaken()).isTrue();
+    assertThat(submitPayout(WALLET + 1, 30, TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submitPayout(WALLET + 1, 30, "another")).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(floodUntilRefused()).as("that a claim narrows only claims").isEqualTo(TAKEN);
+    assertThat(IntStream.range(0, 30)).allMatch(i -> submitPayout(WALLET, i, TILL).isTaken());
+  }
+
+  @Test
+  void onlyAShortGapIsWaitedBehindAtTheEndOfAnEra() {
+    chain.lastBlock = 20;
+    assertThat(submitPayout(WALLET, 1, TILL)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(sentBy(WALLET + 1, 14, 0), TILL).isTaken()).isTrue();
+  }
+
+  @Test
+  void aClaimEndsOnceWhatWasRefusedHasHadTimeToComeBack() {
+    chain.lastBlock = 64;
+    submitPayout(WALLET, 30, TILL);
+    wallMillis += 12_000;
+    assertThat(submitPayout(WALLET + 1, 30, TILL).isTaken()).isTrue();
+  }
+
+  @Test
+  void aLightNonceFarAheadLetsInOnlyAsManyHeavyOnesAsRunInTime() {
+    chain.lastBlock = 64;
+    assertThat(submit(sentBy(WALLET, 127, 0), TILL).isTaken()).isTrue();
+    // Thirteen blocks hold 104.
+    assertThat(IntStream.range(0, 127).takeWhile(i -> submitPayout(WALLET, i, TILL).isTaken()))
+        .hasSize(104);
+  }
+
+  /** It takes 250 places. */
+  private SubmitResult submitPayout(int sender, int nonce, String address) {
+    chain.weights.put(sentBy(sender, nonce, 0), 500_000_000L);
+    return submit(sentBy(sender, nonce, 0), address);
   }
 
   @Test
@@ -206,7 +247,9 @@ class WaitLimitTest extends RecordsFixture {
     finalize(fill(BLOCK));
     finalize(fill(BLOCK));
     finalize(fill(BLOCK));
-    assertThat(floodUntilRefused()).as("beside a block's worth that is four blocks old").isZero();
+    assertThat(submit(sentBy(FLOODERS - 1, TAKEN / FLOODERS, 0), FLOOD))
+        .as("beside a block's worth that is four blocks old")
+        .isInstanceOf(SubmitResult.Busy.class);
     finalize(fill(BLOCK));
     assertThat(IntStream.range(0, 2 * BLOCK))
         .allMatch(_ -> submit(ofFlood(flooded++), FLOOD).isTaken());
@@ -224,16 +267,68 @@ class WaitLimitTest extends RecordsFixture {
     assertThat(
             IntStream.range(0, 2 * FLOODERS)
                 .takeWhile(i -> submit(ofFlood(3 * FLOODERS + i), "wallet " + i).isTaken()))
-        .hasSize(BLOCK / 16);
+        .isEmpty();
   }
 
   @Test
-  void anAddressThatIsGettingThroughKeepsAShareBesideANodeThatRefusesNothing() {
-    chain.lastBlock = 64;
+  void whatOutranksTheExpiringHasAQuarterOfABlockWhicheverNodesTookIt() {
+    floodWithWhatWouldExpire();
+    chain.date++;
+    IntStream.range(0, 100).forEach(nonce -> offer(sentBy(WALLET, nonce, 0)));
+    assertThat(takenFromManyAddresses()).isEqualTo(BLOCK / 4 - 100);
+  }
+
+  @Test
+  void whatNeverExpiresHasASixteenthThoughTheExpiringOutrankIt() {
+    floodWithWhatWouldExpire();
+    chain.lastBlock = Validity.Valid.NO_EXPIRY;
+    assertThat(takenFromManyAddresses()).isEqualTo(BLOCK / 16);
+  }
+
+  @Test
+  void aRunThatMayNeverPayKeepsOutOnlyOtherRuns() {
+    floodWithWhatWouldExpire();
+    chain.date++;
+    offer(sentBy(WALLET, 0, 0));
+    IntStream.range(1, 9).forEach(nonce -> offerHeavy(sentBy(WALLET, nonce, 0)));
+    assertThat(takenFrom(WALLET + 1, TILL)).isOne();
+  }
+
+  @Test
+  void anAddressWhosePaymentsKeepFailingToLeadIsRefusedUnreadUntilTheNextBlock() {
+    floodWithWhatWouldExpire();
+    for (int i = 0; i < AcceptedRoom.SHORT_RUN; i++) {
+      assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    }
+    chain.date++;
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD)).isInstanceOf(SubmitResult.Busy.class);
+    assertThat(submit(sentBy(WALLET + 1, 0, 0), TILL).isTaken()).isTrue();
+    finalize(extend());
+    assertThat(submit(sentBy(WALLET, 0, 0), FLOOD).isTaken()).isTrue();
+  }
+
+  @Test
+  void aCallThatWaitsBehindAFloodDoesNotKeepOutItsAddresssPayments() {
+    submit(sentBy(WALLET + 2, 0, 0), TILL);
+    finalizeEmptyBlocks(5);
+    chain.date++;
     takenFrom(WALLET, TILL);
-    finalize(fill(BLOCK));
+    finalize(fill(Byte.MAX_VALUE));
+    floodUntilRefused();
+    chain.date++;
+    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(Byte.MAX_VALUE);
+  }
+
+  /** It comes through a node that refuses nothing. */
+  private void floodWithWhatWouldExpire() {
+    chain.lastBlock = 64;
     IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 0, 0)));
-    assertThat(takenFrom(WALLET + 1, TILL)).isEqualTo(Math.ceilDiv(BLOCK, 32));
+  }
+
+  private long takenFromManyAddresses() {
+    return IntStream.range(0, BLOCK)
+        .takeWhile(i -> submit(sentBy(i % FLOODERS, 1 + i / FLOODERS, 0), "wallet " + i).isTaken())
+        .count();
   }
 
   private void offerHeavy(Transaction transaction) {
@@ -243,11 +338,21 @@ class WaitLimitTest extends RecordsFixture {
 
   @Test
   void whatNoBlockTakesKeepsNobodyOutForGood() {
-    offer(sentBy(WALLET, 0, 0));
+    IntStream.range(0, BLOCK / 16).forEach(nonce -> offer(sentBy(WALLET, nonce, 0)));
     finalizeEmptyBlocks(10);
-    assertThat(floodUntilRefused()).as("a sixteenth of a block").isEqualTo(BLOCK / 16 - 1);
+    assertThat(floodUntilRefused())
+        .as("while authors seem to be shedding load")
+        .isEqualTo(AcceptedRoom.SHORT_RUN);
     finalizeEmptyBlocks(65);
-    assertThat(floodUntilRefused()).isEqualTo(TAKEN - BLOCK / 16);
+    assertThat(floodUntilRefused()).isEqualTo(TAKEN - BLOCK / 16 - AcceptedRoom.SHORT_RUN);
+  }
+
+  @Test
+  void aPaymentThatMissesBlocksWithSpaceKeepsNobodyOut() {
+    chain.lastBlock = 64;
+    offer(sentBy(WALLET, 0, 0));
+    finalizeEmptyBlocks(20);
+    assertThat(floodUntilRefused()).isEqualTo(TAKEN - 1);
   }
 
   @Test
@@ -305,12 +410,11 @@ class WaitLimitTest extends RecordsFixture {
   }
 
   @Test
-  @KnownBug(value = "flood-refuses-busy-wallets", failsWith = "taken of what outranks the flood")
   void whatLeavesAFloodMostOfEachBlockIsNotRefusedForIt() {
     chain.lastBlock = 64;
     takenFrom(WALLET, TILL);
     finalize(fill(BLOCK));
-    IntStream.range(0, FLOODERS).forEach(sender -> offerHeavy(sentBy(sender, 0, 0)));
+    floodWithWhatWouldExpire();
     chain.date++;
     assertThat(takenFrom(WALLET + 1, TILL))
         .as("taken of what outranks the flood")
