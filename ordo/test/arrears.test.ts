@@ -34,7 +34,7 @@ function start(wallMillis = 2 ** 42) {
   const route = { distance: 0, asks: false };
   const peer = { isVetted: true, route, knows: () => true, send: told.push.bind(told) };
   const routes = new Routes(
-    Object.assign(node, { config: {} }) as never,
+    Object.assign(node, { config: {}, load: { standsAside: false } }) as never,
     emitter({ connected: [peer] }) as never,
     () => false,
   );
