@@ -51,6 +51,7 @@ export class Network {
   private readonly samples: Samples;
   private readonly answerer: Answerer;
   private readonly chain: BusyChain;
+  private readonly lean = { owner: this, get isBusy(): boolean { return !!process.env.TRIAL?.includes("lean") && this.owner.chain.isBusy; } };
   private timer?: NodeJS.Timeout;
   private batch?: NodeJS.Timeout;
   private relay?: NodeJS.Timeout;
@@ -88,7 +89,7 @@ export class Network {
     new Adopting(node, peers);
     this.routes = new Routes(node, peers, () => this.offers.overdue().length > 0);
     this.chain = new BusyChain(node);
-    new Wants(node, peers, this.chain);
+    new Wants(node, peers, this.lean);
     new Pings(node, peers);
     this.trees = new Trees(node, peers);
     this.samples = new Samples(node, peers, this.trees.parents, this.chain);
@@ -229,7 +230,7 @@ export class Network {
     const served = connected.filter((_, index) => index % TICKS_PER_TURN === turn);
     // Whoever lacks a vote is shown it by many peers, so under load each may show half as often.
     const isShown = ({ wants }: Peer, place: number) =>
-      !this.chain.isBusy || wants.members > 0n || (place + lap) % 2 === 0;
+      !this.lean.isBusy || wants.members > 0n || (place + lap) % 2 === 0;
     this.flushVotes(served.filter(isShown));
     this.votes.askForLacking();
     node.seeking.askOthers();
@@ -249,7 +250,7 @@ export class Network {
    */
   private offerOutOfTurn(): void {
     const { slot, tree } = this.node.consensus;
-    const { isBusy } = this.chain;
+    const { isBusy } = this.lean;
     const authors = isBusy ? tree.authorsOn(tree.head, slot + 1) : [];
     const isOnTheWay = ({ given, greeting }: Peer) =>
       given === ALL || greeting!.keys.some((key) => authors.includes(key));

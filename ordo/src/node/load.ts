@@ -104,7 +104,7 @@ export class Load {
     this.isBehind = areSlow || clock.timer < this.stay.untilTimer;
     if (this.isBehind) this.behindAtTimer = clock.timer;
     // By the fifth slow block, more may wait than it can ever make up.
-    const mayGain = !isPoolingCheap && signers.some(({ key }) => set.has(key));
+    const mayGain = !!process.env.TRIAL?.includes("behind") && !isPoolingCheap && signers.some(({ key }) => set.has(key));
     const leaves = mayGain && (this.isBehind || this.hasSlowBlock(slots.U / 2));
     if (leaves === this.leavesTransactions) return;
     this.leavesTransactions = leaves;
