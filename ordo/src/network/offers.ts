@@ -19,6 +19,7 @@ import type { TransactionGossip } from "./transactions.js";
 
 /** Of the overdue transactions, to each peer that it dials (N5). */
 const MAX_HANDED_ON = 256;
+const MUTE = process.env.TRIAL?.includes("mute");
 
 declare module "../pool/pool.js" {
   interface Entry {
@@ -219,6 +220,7 @@ export class Offers {
   }
 
   private add(entry: Entry, isLocal: boolean): void {
+    if (MUTE && !isLocal) return;
     const { id, rank, priority, nonce, account } = entry;
     const serial = this.count++;
     const order = rank < 0 ? nonce : serial;

@@ -15,10 +15,10 @@ import type { Peers } from "./peers.js";
 
 /** These have most credit, and have been first most often. The others are drawn anew in each U. */
 const KEPT_SOURCES = 3;
-const VOTE_SOURCES = 4;
+const VOTE_SOURCES = process.env.TRIAL?.includes("two") ? 2 : 4;
 const OFFER_SOURCES = 8;
 /** On a busy chain, offers come only from these places: two that are kept, and two that are drawn. */
-const BUSY_OFFER_PLACES = [0, 1, KEPT_SOURCES, KEPT_SOURCES + 1];
+const BUSY_OFFER_PLACES = process.env.TRIAL?.includes("two") ? [0, 4] : [0, 1, KEPT_SOURCES, KEPT_SOURCES + 1];
 const BLOCKS_WANTED = 2;
 const OLD_HEAD_UNITS = 2;
 
