@@ -28,6 +28,7 @@ const LIKELY_RANKS = 2;
 
 type Host = Core & {
   blocks: Blocks;
+  startEarly(): void;
   blockLimit: BlockLimit;
   saying: Pick<Saying, "hasGivenWay">;
   pairing?: {
@@ -184,8 +185,10 @@ export class Executor {
       const isLate = performance.now() - startMillis > this.node.consensus.slots.blockMillis;
       this.lateSince = isLate ? (this.lateSince ?? startMillis) : undefined;
       this.lateMillis = isLate ? performance.now() - this.lateSince! : 0;
+      const wasImport = !!this.importing;
       this.job = this.importing = undefined;
       this.jobsSinceSearch++;
+      if (process.env.TRIAL?.includes("next") && wasImport && this.jobsSinceSearch < 8) this.node.startEarly();
       this.node.wake();
     });
   }

@@ -180,6 +180,10 @@ export class Node extends Core {
     if (!this.rounds?.isAheadOf(this.consensus)) await this.rounds?.save(this.consensus);
   }
 
+  startEarly(): void {
+    if (this.state === "running") this.executor.startEarly();
+  }
+
   /** Fires the rules soon, once for all the inputs that arrive meanwhile. */
   wake(): void {
     this.hasInput = true;
