@@ -134,6 +134,10 @@ test("a node that is behind stays so for 8U, and for twice as long if it soon is
   await staysFor(54, 1);
 });
 
+test("a node that is slow even with no pool does not try one again", async (context) => {
+  assert.equal(await importing(context)(40, "slow"), "aaaa" + "L".repeat(36));
+});
+
 test("authors that make empty blocks end its stay", async (context) => {
   const imports = importing(context);
   await imports(8, "slow");

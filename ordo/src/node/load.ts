@@ -114,8 +114,8 @@ export class Load {
   }
 
   /**
-   * A pool that keeps up makes an import a third quicker, by what is checked and rehearsed ahead. So
-   * the node gives it up only once that too waits.
+   * A pool that keeps up halves an import, by what is checked and rehearsed ahead. So the node gives
+   * it up only once that too waits.
    */
   private get mustStandAside(): boolean {
     const { consensus, pool } = this.node;
@@ -148,16 +148,14 @@ export class Load {
       : SHORTEST_STAY_UNITS;
     this.stay = { units, endTimer: clock.timer + units * slots.U };
     this.standsAside = true;
-    report(
-      `too slow for these blocks: it leaves pooling and authoring to others for ${(units * slots.U) / 1000} s`,
-    );
+    report("too slow for these blocks: it leaves pooling and authoring to others");
   }
 
   /** Small blocks end it early, also those of authors that would take every slot and carry nothing. */
   private endStayIfDue(): void {
     const { clock, genesis } = this.node.consensus;
     const areSmall = 2 * this.lastCount <= genesis.params!.maxTransactions;
-    if (!areSmall && clock.timer < this.stay.endTimer) return;
+    if (!areSmall && (this.areSlow || clock.timer < this.stay.endTimer)) return;
     this.stay.endTimer = clock.timer;
     this.standsAside = false;
     report("it pools others' transactions again");
