@@ -22,7 +22,7 @@ import type { Consensus } from "../src/core/consensus/consensus.js";
 import { ifIntact, withChecksum } from "../src/disk.js";
 import { RoundsStore } from "../src/signing/rounds.js";
 import { SigningFolder } from "../src/signing/folder.js";
-import { baseOf, compareClaims } from "../src/core/signing/claim.js";
+import { baseOf, ClaimSecret, compareClaims } from "../src/core/signing/claim.js";
 import type { SigningLog } from "../src/core/signing/log.js";
 import type { Json } from "./process.js";
 import { member } from "./testnet.js";
@@ -754,4 +754,15 @@ test("claims are ordered by their base as a number, and then by their run as byt
   assert.deepEqual(ascending.toReversed().sort(compareClaims), ascending);
   assert.deepEqual(ascending.map(baseOf), [9, 10, 10, 255, 256, 0xf0000000]);
   assert.equal(compareClaims(ascending[0], ascending[0].replace(/0$/, "1")), 0);
+});
+
+test("a key knows its own among claims that share a base and a run, in any order", () => {
+  const secrets = [0, 1, 2].map((index) => new ClaimSecret(member(index), ZERO_HASH));
+  const claimsAt = (base: number) => secrets.map((it) => it.claim(base, "0x010101010101"));
+  const [first, second] = [claimsAt(5), claimsAt(6)];
+  const values = [...first, ...second, first[1], secrets[1].withdrawal(first[1])];
+  assert.deepEqual(
+    values.filter((it) => secrets[1].isClaim(it)),
+    [first[1], second[1], first[1]],
+  );
 });

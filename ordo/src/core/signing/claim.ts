@@ -43,6 +43,8 @@ export function termAbove(number: number): Challenge {
 
 export class ClaimSecret {
   private readonly secret: Buffer;
+  /** For the last base and run that were asked about. The claims of one process's keys share those. */
+  private expected: Challenge = "";
 
   constructor(pair: KeyPair, genesis: Hash) {
     const message = Buffer.concat([Buffer.from("tessera/claim"), fromHex(genesis)]);
@@ -54,7 +56,9 @@ export class ClaimSecret {
   }
 
   isClaim(value: Challenge): boolean {
-    return this.tagged(CLAIM, value) === value;
+    const front = value.slice(0, 2 + 2 * TAG_START);
+    if (!this.expected.startsWith(front)) this.expected = this.tagged(CLAIM, value);
+    return this.expected === value;
   }
 
   withdrawal(claim: Challenge): Challenge {
