@@ -11,6 +11,6 @@ A bound on the backlog alone would not have cured it: under any bound, blocks ta
 
 **Tests.** `OverloadTest`, and `lab/scenarios/excess/eras.toml` on real nodes of both clients. In the first case, Kestrel then accepted 193,379 and refused 37,939. None expired, and the longest wait was 10 blocks. With Ordo that case was void in its one run, since too few blocks were full.
 
-It [remained with over 16 nodes](many-doors-expire-payments.md), and the scenario [fails for another reason](../open/overloaded-ordo-answers-late.md).
+It [remained with over 16 nodes](many-doors-expire-payments.md), and the scenario [failed for another reason](overloaded-ordo-answers-late.md).
 
 **Cost.** See the decision.

@@ -39,7 +39,7 @@ These are runs of `lab/scenarios/excess/eras.toml`, with eight nodes and the lab
 | `4737d94a6` | 2 | Ten minutes, beside three other networks | 174,883 | 423,732 | 13,640 | **Failed,** also for four slow restarts |
 | `50662cc29` | 2 | Ten minutes, the last third beside the whole test suite | 250,904 | 349,901 | 11,495 | **Failed** |
 
-No payment that a node said it had accepted expired or vanished. The failures are [payments that got no answer](../../bugs/open/overloaded-ordo-answers-late.md).
+No payment that a node said it had accepted expired or vanished. The failures are [payments that got no answer](../../bugs/fixed/overloaded-ordo-answers-late.md).
 
 ## Tests and promises that changed
 
