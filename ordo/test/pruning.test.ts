@@ -109,7 +109,11 @@ async function start(context: TestContext, seed: number) {
 
 /** Its pass does that before each step. */
 function interrupted(store: ChainStore, beforeStep: () => void): Pruning {
-  const share = { sliceMillis: -1, run: (step: () => void) => (beforeStep(), step()) };
+  const share = {
+    sliceMillis: -1,
+    noteTurn() {},
+    run: (step: () => void) => (beforeStep(), step()),
+  };
   return new Pruning(store, share as Share, KEPT_BLOCKS);
 }
 
