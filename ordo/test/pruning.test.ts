@@ -114,7 +114,7 @@ function interrupted(store: ChainStore, beforeStep: () => void): Pruning {
     noteTurn() {},
     run: (step: () => void) => (beforeStep(), step()),
   };
-  return new Pruning(store, share as Share, KEPT_BLOCKS);
+  return new Pruning(store, share as unknown as Share, KEPT_BLOCKS);
 }
 
 test("just the pages of the last states stay, and every block", async (context) => {
