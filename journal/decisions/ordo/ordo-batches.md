@@ -26,7 +26,7 @@ Each lane is an equation of its own over up to 16 signatures, so nothing crosses
 - **It is a pure function.** TypeScript hashes, and draws the weights. A test can therefore choose digests and weights that no message would give.
 - **Every sum is carried,** though most need not be. That costs about a tenth, by count, and leaves one bound on limbs for a reviewer to check.
 - **A program runs ahead.** It is told that an unseen signature is valid, and runs again if its batch says otherwise. That is how imports and clients' submissions worked already, and what peers send for the pool now does too.
-- **The tables, and the threads that checked ahead, are gone:** 700 lines of TypeScript, for 550 of C++.
+- **The tables, and the threads that checked ahead, are gone:** 700 lines of TypeScript, for about as many of C++.
 
 µs for each signature, on a **crowded** Zen 4, where libsodium took 65. Each is the least of 60 timings.
 
@@ -53,6 +53,15 @@ A bad one cost about five checks by libsodium, since E7 must be tried exactly. I
 With lanes, no mix makes a full batch dearer than libsodium was for valid ones. Portably it can be 1.6 times as dear. The origins of the bad ones are charged for the whole batch, and the others for none of it (N4).
 A peer whose vote is forged is dropped, as before.
 
+## The gain
+
+On a quiet machine, with `bin/lab bench member --client ordo` at 4,000 a second and three cores, in one turn whose cores waited 0.2 s for the host. This is `56f9e5a66`, which has no helping thread yet.
+
+| | Before | With batches |
+|---|---|---|
+| CPU for a payment, µs | 381 | 318 |
+| Prevotes missed of 73, at `--slowdown 2` | 70 | 15 |
+
 ## How it was checked
 
 `test/batches.test.ts` does the first three, with each set of instructions that the processor has. It demands the exact verdict, and so finds wrong refusals too.
@@ -62,7 +71,8 @@ A peer whose vote is forged is dropped, as before.
 - **Chosen digests, weights and encodings,** with long runs of equal bits.
 - Seeds 2 to 4 each ran a million of both kinds, on all three builds, with no difference.
 - **The field at its bounds,** once, against Python's integers: 60,000 cases for each build, with limbs up to the largest allowed.
-- **A review** by another of Ordo's developers, a model like the author, who read the bounds, formulas, recoding and masks, and worked out the constants again. It found no fault.
+- **Planted faults.** The usual run found eight of nine, such as no test of S, a cofactor of 4, and equal weights. The ninth changed no verdict. With the sanitizers for addresses and undefined behaviour, 40,000 cases showed nothing.
+- **A review** by another of Ordo's developers, a model like the author, who read the bounds, formulas, recoding and masks, and worked out the constants again. It found no fault. `helper.h` and `binding.cc`, which have no arithmetic, were written after it.
 
 The portable build has run only on x86-64.
 
