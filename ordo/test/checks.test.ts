@@ -87,9 +87,24 @@ async function withForgery(context: TestContext) {
 
 test("a forged transaction is refused, though it was validated ahead", async (context) => {
   const { chain, parent, honest, forged } = await withForgery(context);
-  for (const transaction of [honest, forged]) chain.foresee(parent, transaction);
+  for (const transaction of [honest, forged]) chain.foresee(parent, transaction, "client");
   assert.ok("sender" in chain.validate(parent, honest));
   assert.deepEqual(chain.validate(parent, forged), { refused: "signature" });
+});
+
+test("a client's batch holds its own signatures, and none that another has left", async (context) => {
+  const { chain, parent, forged, net } = await withForgery(context);
+  const own = [4, 5, 6].map((nonce) => fromHex(net.transfer(net.users[2], net.users[0], nonce)));
+  for (const transaction of own) {
+    chain.foresee(parent, transaction, "client");
+    chain.foresee(parent, Buffer.from(forged), "flood");
+  }
+  const { mock } = context.mock.method(quickest, "now");
+  assert.ok("sender" in chain.validate(parent, own[0]));
+  assert.deepEqual(
+    mock.calls.map(({ result }) => [...result!]),
+    [[1, 1, 1]],
+  );
 });
 
 test("a forgery among others is refused alone, and pays for the batch", async (context) => {

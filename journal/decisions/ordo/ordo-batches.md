@@ -51,6 +51,7 @@ So an import now hands each full batch to one native thread (`native/helper.h`).
 
 A bad one cost about five checks by libsodium, since E7 must be tried exactly. It now costs that, a second run of `validate`, and its batch.
 With lanes, no mix makes a full batch dearer than libsodium was for valid ones. Portably it can be 1.6 times as dear. The origins of the bad ones are charged for the whole batch, and the others for none of it (N4).
+Submissions that wait on the node's thread have a batch for each origin. At first they shared one, and reading the code showed that a flood could leave 127 forgeries in it for the next honest client to pay for.
 A peer whose vote is forged is dropped, as before.
 
 ## The gain

@@ -4,6 +4,7 @@
  */
 
 import { availableParallelism } from "node:os";
+import { forOrigin } from "../core/checks.js";
 import { Body, type Block, type Draw, type Header, type Key } from "../core/codec/block.js";
 import type { Transaction, Witness } from "../core/codec/block.js";
 import { byteLength, EMPTY, encode, fromHex, toHex, tryDecode, u64 } from "../core/codec/scale.js";
@@ -217,13 +218,13 @@ export class Chain {
     );
   }
 
-  /** For one that will soon be validated, so that its signature shares a batch with others. */
-  foresee(at: Header, transaction: Transaction): void {
+  /** For one that will soon be validated, so that its signature shares a batch with that origin's others. */
+  foresee(at: Header, transaction: Transaction, origin: string): void {
     const assumed: Assumption[] = [];
     this.foreseen.set(transaction, {
       at,
       assumed,
-      outcome: askToValidate(this.asking(at), transaction, assumed),
+      outcome: forOrigin(origin, () => askToValidate(this.asking(at), transaction, assumed)),
     });
   }
 

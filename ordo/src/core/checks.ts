@@ -4,6 +4,7 @@ import { acceptedLater, acceptedOf, FULL_BATCH, type Question } from "./batches.
 import type { Key } from "./codec/block.js";
 import { fromHex } from "./codec/scale.js";
 import { SCHEMES } from "./crypto.js";
+import { Recent } from "./recent.js";
 
 /** A bad signature wastes no more checks than this. */
 export const CHECKS_AHEAD = 32;
@@ -41,6 +42,20 @@ export function withHelp<T>(work: () => T): T {
   }
 }
 
+/** One that is forgotten merely begins a new batch. */
+const openByOrigin = new Recent<{ batch: Batch }>(32);
+
+/** Its checks share a batch only with that origin's, since whoever first asks for one pays for all. */
+export function forOrigin<T>(origin: string, work: () => T): T {
+  const [usual, own] = [open, openByOrigin.obtain(origin, () => ({ batch: new Batch() }))];
+  open = own.batch;
+  try {
+    return work();
+  } finally {
+    [own.batch, open] = [open, usual];
+  }
+}
+
 export class Check {
   private readonly batch: Batch;
   private readonly index: number;
@@ -66,7 +81,6 @@ export class Check {
 
 type Signed = { readonly key: Key; readonly signature: Buffer };
 
-/** Apart from the open checks, so that no vote waits for a client's. */
 function* judged<T extends Signed>(items: T[], messageOf: (item: T) => Buffer) {
   const questions = items.map((it): Question => [fromHex(it.key), messageOf(it), it.signature]);
   const accepted = acceptedOf(questions);

@@ -68,7 +68,8 @@ export class Keeping {
     for (const [index, transaction] of copies.entries()) {
       if (peer.closedBy || !consensus.answersClients || consensus.diverged) break;
       const ahead = index % CHECKS_AHEAD === 0 ? copies.slice(index, index + CHECKS_AHEAD) : [];
-      for (const next of ahead) if (!pool.entry(hashOf(next))) pool.foresee(next);
+      for (const next of ahead)
+        if (!pool.entry(hashOf(next))) pool.foresee(next, `peer ${peer.origin}`);
       const taken = this.take(peer, transaction, name);
       if ("hash" in taken) hashes.push(taken.hash);
       yield;

@@ -252,8 +252,8 @@ export class Pool extends EventEmitter<{
   }
 
   /** For one that will soon be validated. */
-  foresee(transaction: Transaction): void {
-    if (isSmall(transaction)) this.chain.foresee(this.head, transaction);
+  foresee(transaction: Transaction, origin: string): void {
+    if (isSmall(transaction)) this.chain.foresee(this.head, transaction, origin);
   }
 
   /** At the head. */

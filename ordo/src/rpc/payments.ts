@@ -77,7 +77,7 @@ export function foresee(node: Node, attempt: Attempt, request: Buffer): void {
   const transaction = param && tryDecode(Transaction, asBytes(param));
   if (!transaction) return;
   attempt.foreseen = { param, transaction };
-  node.pool.foresee(transaction);
+  node.pool.foresee(transaction, attempt.connection.origin);
 }
 
 /** The client is answered once `confirmed` settles, which may be with an error. */
