@@ -46,6 +46,24 @@ None of these was committed. Each was a few lines, or a flag.
 | `--no-parallel-scavenge` | 3% less in all, but 6% more on the executing thread |
 | `--maglev` | 2%, from a compiler that Node.js 20 does not turn on |
 
+## The whole node
+
+`perf` sampled every thread for 15 s of `bin/lab bench member --client ordo --slot-millis 400 --cores 3`, on the **crowded** machine, where everything takes about half as long again. Each is one run, the first with ten keys and the second with one. Neither has less gossip.
+
+| µs a payment | Before batches | `e2aae73ff` |
+|---|---|---|
+| The node's thread | 131 | 138 |
+| Executing | 111 | 88 |
+| Validating | 104 | 57 |
+| The wire | 53 | 55 |
+| Votes' signatures | 49 | 19 |
+| Threads that check for an import | 28 | Under 2 |
+| V8's collecting and compiling | 63 | 50 |
+| LevelDB and the rest | 27 | 16 |
+| **In all** | **566** | **423** |
+
+So the node's own thread is now the largest part. Its costliest function is the look-up in a `Map`, with 12, and mostly for offers and the pool.
+
 ## What stands in the way
 
 Of a block that was not rehearsed, by a profile with inlining off:
@@ -61,4 +79,4 @@ Of a block that was not rehearsed, by a profile with inlining off:
 
 The first two are mostly waits for memory, in objects of 100 to 170 bytes for each node. Only a trie with no objects, in typed arrays or in C++, would halve them. That is a rewrite of the part of the reference on which every root depends, and was not begun.
 
-LevelDB's compaction is another 3 to 5% of the node, and most of the 6.9 kB that it writes for a payment. Each flushed table spans the pages and the keys on both sides of them, so pages are written again once or twice. Cutting tables at those two places would end that. It was not built, since it changes the database's own files and recovery.
+LevelDB's compaction is another 2 to 7% of the node, and most of the 6.9 kB that it writes for a payment. Each flushed table spans the pages and the keys on both sides of them, so pages are written again once or twice. Cutting tables at those two places would end that. It was not built, since it changes the database's own files and recovery.
