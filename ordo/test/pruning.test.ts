@@ -109,8 +109,12 @@ async function start(context: TestContext, seed: number) {
 
 /** Its pass does that before each step. */
 function interrupted(store: ChainStore, beforeStep: () => void): Pruning {
-  const share = { sliceMillis: -1, run: (step: () => void) => (beforeStep(), step()) };
-  return new Pruning(store, share as Share, KEPT_BLOCKS);
+  const share = {
+    sliceMillis: -1,
+    noteTurn() {},
+    run: (step: () => void) => (beforeStep(), step()),
+  };
+  return new Pruning(store, share as unknown as Share, KEPT_BLOCKS);
 }
 
 test("just the pages of the last states stay, and every block", async (context) => {
