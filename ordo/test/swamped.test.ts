@@ -36,6 +36,7 @@ function wantsWhenLate(headAgeSlots: number): Message<"wants">[] {
   const node = {
     consensus: new Consensus(genesis, emptyChain(genesis), [], begun),
     relays: true,
+    load: { standsAside: false },
     executor: { mostTransactions: () => Infinity },
     pool: { leastPriority: () => 0n },
     store: { params: FULL_PRESET },
@@ -44,7 +45,7 @@ function wantsWhenLate(headAgeSlots: number): Message<"wants">[] {
   const connected = new Set(
     [0, 1, 2, 3].map(() => ({ status: { round: 1 }, route: {}, send: told.push.bind(told) })),
   );
-  const wants = new Wants(node as never, { connected, on() {} } as never);
+  const wants = new Wants(node as never, { connected, on() {} } as never, { isBusy: false });
   holdThread(400);
   wants.onUnit();
   for (const peer of connected) wants.tell(peer as never);
