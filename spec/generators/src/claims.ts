@@ -1,6 +1,7 @@
 /** Scripts about drawing a claim, and being admitted by it (S13, S14). */
 
 import { FENCES } from "./fences.js";
+import { LOST_TERMS } from "./lost-terms.js";
 import {
   authored,
   byKey,
@@ -352,5 +353,5 @@ const ADMISSION: Stories = {
 };
 
 export function claims(): Iterable<Vector> {
-  return tell({ ...DRAWING, ...ADMISSION, ...FENCES });
+  return tell({ ...DRAWING, ...ADMISSION, ...FENCES, ...LOST_TERMS });
 }
