@@ -54,7 +54,9 @@ export const LOST_TERMS: Stories = {
     const a = s.fresh(genesis, 1);
     const b = s.claiming(a, 2, 4, 1);
     const c = s.child(b, 3, { echo: [s.claim(4, 2, SECOND)] });
-    candidate(s).valid(a).votes(s.both(OTHERS, 1, a));
+    candidate(s)
+      .valid(a)
+      .votes(s.both(OTHERS, 1, a));
     s.valid(b).votes(s.both(OTHERS, 2, b), { admitted: [4] });
     return s.valid(c).votes(s.both(OTHERS, 3, c), { voting: [], ...NONE });
   },

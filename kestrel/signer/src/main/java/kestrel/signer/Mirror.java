@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.files.Disk;
@@ -19,6 +20,7 @@ import kestrel.protocol.scale.ScaleReader;
 import kestrel.protocol.scale.ScaleWriter;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.Term;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mirror {
   private static final Comparator<SigningLog> PROGRESS =
-      Comparator.<SigningLog, Claim>comparing(log -> log.term().claim(), Claim.ORDER)
-          .thenComparing(SigningLog::reached);
+      Comparator.comparing(SigningLog::reached)
+          .thenComparing(log -> log.term().claim(), Claim.ORDER);
 
   /**
    * One record of a file.
@@ -196,9 +198,13 @@ final class Mirror {
 
   private static SigningHistory.Entry followedBy(
       SigningHistory.Entry earlier, SigningHistory.Entry later) {
-    SigningLog both = later.log().joining(earlier.log());
     SigningHistory.Entry further =
         PROGRESS.compare(earlier.log(), later.log()) > 0 ? earlier : later;
+    // The further one's term may have fallen (S13.4).
+    List<Claim> claims =
+        Stream.of(earlier, later).flatMap(each -> each.log().term().later().stream()).toList();
+    Term term = new Term(further.log().term().claim(), claims);
+    SigningLog both = later.log().joining(earlier.log()).withTerm(term);
     return new SigningHistory.Entry(both.withTrust(further.log().trusted()), further.retired());
   }
 

@@ -378,6 +378,7 @@ public final class Signer implements StatementSigner, AutoCloseable {
         case SigningRequest.Trust _,
             SigningRequest.LogClaim _,
             SigningRequest.BeginTerm _,
+            SigningRequest.LowerTerm _,
             SigningRequest.Distrust _ -> {}
       }
     }

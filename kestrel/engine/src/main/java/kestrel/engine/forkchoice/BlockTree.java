@@ -59,6 +59,7 @@ public final class BlockTree {
     this.freshness = freshness;
     finalized = new LiveBlock(checkpoint.header(), checkpoint.set());
     finalized.status = BlockStatus.VALID;
+    finalized.oldHeight = finalized.number();
     bestVotable = finalized;
     index(finalized);
   }
@@ -183,6 +184,7 @@ public final class BlockTree {
     block.linkTo(parent);
     block.rejected = parent.rejected;
     block.freshness = Math.max(parent.freshness, freshness.generationOf(header));
+    block.oldHeight = freshness.isReloaded(header) ? block.number() : parent.oldHeight;
     parent.children.add(block);
     index(block);
     turns.noteLive(block);

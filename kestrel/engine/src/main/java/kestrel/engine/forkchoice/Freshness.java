@@ -109,13 +109,15 @@ public final class Freshness {
 
   /** A block from the disk is older than this process, even if its challenge was not random. */
   public void noteReloaded(Header header) {
-    if (isAmong(header.echo())) {
-      reloaded.add(header.hash());
-    }
+    reloaded.add(header.hash());
+  }
+
+  boolean isReloaded(Header header) {
+    return reloaded.contains(header.hash());
   }
 
   int generationOf(Header header) {
-    return reloaded.contains(header.hash()) ? 0 : generationOf(header.echo());
+    return isReloaded(header) ? 0 : generationOf(header.echo());
   }
 
   /** The latest generation for which an echo of these would make a block fresh, or else 0. */

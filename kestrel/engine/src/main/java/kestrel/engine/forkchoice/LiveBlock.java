@@ -36,6 +36,9 @@ public final class LiveBlock {
   /** S2: the latest generation (see {@link Freshness}) of which it or an ancestor has an echo. */
   public int freshness;
 
+  /** S13.4: the number of the highest block of its chain that the process found on its disks. */
+  public long oldHeight;
+
   /** The rejected block on its chain, which may be itself. */
   public @Nullable LiveBlock rejected;
 

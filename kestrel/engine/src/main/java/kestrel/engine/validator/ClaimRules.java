@@ -118,17 +118,21 @@ public final class ClaimRules {
     boolean mustWrite = false;
     for (LocalValidator own : keys.active()) {
       if (own.mustGiveWayBefore(next)) {
-        own.isOvertaken |= own.log.trusted() || own.claimant.hasBeenVoting();
-        if (own.log.trusted()) {
-          keys.order(own, new SigningRequest.Distrust(own.key, null));
-          own.mayRegainTrust = true;
-          mustWrite = true;
-        }
-        own.claimant.noteOvertaken();
-        keys.silence(own);
+        mustWrite |= own.log.trusted();
+        giveWay(own);
       }
     }
     return mustWrite;
+  }
+
+  private void giveWay(LocalValidator own) {
+    own.isOvertaken |= own.log.trusted() || own.claimant.hasBeenVoting();
+    if (own.log.trusted()) {
+      keys.order(own, new SigningRequest.Distrust(own.key, null));
+      own.mayRegainTrust = true;
+    }
+    own.claimant.noteOvertaken();
+    keys.silence(own);
   }
 
   /** F has moved to a block that was marked at this position. */
@@ -155,7 +159,8 @@ public final class ClaimRules {
   }
 
   private boolean fire(LocalValidator own, Claimant claimant) {
-    return stopAtFence(own)
+    return lowerTerm(own)
+        || stopAtFence(own)
         || admit(own, claimant)
         || drop(claimant)
         || (progress.hasLongStalled() && withdraw(own, claimant))
@@ -171,6 +176,26 @@ public final class ClaimRules {
       heardOutMillis = clock.timerMillis() + 2 * params.gossipMillis();
       voices.clear();
     }
+  }
+
+  /**
+   * S13.4: a term whose block was given up would hide a standby's claim. Only a node that has heard
+   * from the present can tell that from being behind.
+   */
+  private boolean lowerTerm(LocalValidator own) {
+    if (own.isAdmitted()
+        || !(own.voting || keys.isCaughtUp(own))
+        || !votes.position().isAfter(own.log.floor())
+        || own.isTermBorneOutBy(tree.head())
+        || own.isTermBorneOutBy(keys.estimate())) {
+      return false;
+    }
+    long height = Math.max(own.oldHeightOf(tree.head()), own.oldHeightOf(keys.estimate()));
+    keys.order(own, new SigningRequest.LowerTerm(own.key, Claim.aboveAllIn(height)));
+    if (own.isFenced(tree.finalized())) {
+      giveWay(own);
+    }
+    return true;
   }
 
   /** S15. */

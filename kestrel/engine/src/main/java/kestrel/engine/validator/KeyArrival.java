@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation the least {@link Freshness} that shows a block or a roll to be newer
  * @param challenge the key's own, if it came later than the process began
+ * @param finalizedNumber F's at that time, if it came later than the process began
  */
-record KeyArrival(long timerMillis, int generation, @Nullable Challenge challenge) {
-  static final KeyArrival WITH_PROCESS = new KeyArrival(Long.MIN_VALUE, Freshness.OF_PROCESS, null);
+record KeyArrival(
+    long timerMillis, int generation, @Nullable Challenge challenge, long finalizedNumber) {
+  static final KeyArrival WITH_PROCESS =
+      new KeyArrival(Long.MIN_VALUE, Freshness.OF_PROCESS, null, 0);
 }

@@ -79,6 +79,21 @@ public sealed class LocalValidator permits SharedValidator {
     return claimant.isFenced(block, log.term());
   }
 
+  /** S13.4: whether the term may be of this block's chain. */
+  boolean isTermBorneOutBy(LiveBlock block) {
+    Claim term = log.term().claim();
+    return oldHeightOf(block) > term.base()
+        || term.equals(Claim.ZERO)
+        || term.equals(Claim.GREATEST)
+        || claimant.counted.inChainOf(block).stream()
+            .anyMatch(claim -> claim.run() == term.run() && !term.isGreaterThan(claim));
+  }
+
+  /** S13.4: how far this block's chain was there before the key started in this process. */
+  long oldHeightOf(LiveBlock block) {
+    return Math.max(block.oldHeight, arrival.finalizedNumber());
+  }
+
   /** S15: whether F may move to this block only once the key has given way. */
   boolean mustGiveWayBefore(LiveBlock next) {
     return claimant.isOvertakenBy(next, log.term());

@@ -104,7 +104,12 @@ public final class LocalValidators {
     if (come.isEmpty()) {
       return;
     }
-    KeyArrival now = new KeyArrival(clock.timerMillis(), freshness.addRun(run), change.challenge());
+    KeyArrival now =
+        new KeyArrival(
+            clock.timerMillis(),
+            freshness.addRun(run),
+            change.challenge(),
+            tree.finalized().number());
     for (LocalValidator own : come) {
       own.arrival = now;
       heartbeats.of(own.key).forEach(beat -> noteHeld(own.key, beat));

@@ -158,6 +158,12 @@ public final class SharedValidator extends LocalValidator {
     return overtaker;
   }
 
+  /** The term may be the partner's claim, which this node is never shown (G13). */
+  @Override
+  boolean isTermBorneOutBy(LiveBlock block) {
+    return true;
+  }
+
   /** Only the signer can read claims, and it does so after F has moved. */
   @Override
   boolean mustGiveWayBefore(LiveBlock next) {

@@ -32,6 +32,9 @@ public record Claim(long base, long run, long tag) implements Encodable {
   private static final int WINDOW_UNITS = 64;
   private static final long SIX_BYTES = (1L << 48) - 1;
 
+  /** No chain is so long. A conformance script gives this term to a key that is to draw nothing. */
+  public static final Claim GREATEST = aboveAllIn(1L << 32);
+
   /** Any challenge can be read so. Only a {@link ClaimSecret} can tell whether it is a claim. */
   public static Claim of(Challenge value) {
     long base = Integer.toUnsignedLong(Integer.reverseBytes((int) (value.high() >>> 32)));

@@ -122,6 +122,7 @@ public record SigningLog(
           withFloor(least).withSlots(leastSlot, List.of()).withTrust(true);
       case SigningRequest.LogClaim(_, Claim claim) -> withTerm(term.logging(claim));
       case SigningRequest.BeginTerm(_, Claim claim) -> withTerm(term.raisedTo(claim));
+      case SigningRequest.LowerTerm(_, Claim claim) -> withTerm(new Term(claim, term.later()));
       case SigningRequest.Distrust(_, Ballot seen) ->
           (seen == null ? this : recording(seen)).withTrust(false);
       case SigningRequest.Repeat _, SigningRequest.SignBeat _, SigningRequest.SignWord _ -> this;

@@ -35,6 +35,9 @@ public sealed interface SigningRequest {
   /** Make this claim the term. It goes in one batch with a {@link Trust} (S14). */
   record BeginTerm(Key key, Claim claim) implements SigningRequest {}
 
+  /** Put this lesser term in the place of one that the chain lacks (S13.4). */
+  record LowerTerm(Key key, Claim claim) implements SigningRequest {}
+
   /** Record any vote that the key signed elsewhere, and mark the log untrusted (S6, S15). */
   record Distrust(Key key, @Nullable Ballot seen) implements SigningRequest {}
 }

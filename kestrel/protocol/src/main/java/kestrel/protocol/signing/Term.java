@@ -41,7 +41,6 @@ public record Term(Claim claim, List<Claim> later) {
     return joining(new Term(Claim.ZERO, List.of(drawn)));
   }
 
-  /** A term never goes down. */
   public Term raisedTo(Claim least) {
     return joining(new Term(least, List.of()));
   }
