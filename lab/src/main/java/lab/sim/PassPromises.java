@@ -51,6 +51,11 @@ final class PassPromises {
     }
   }
 
+  /** S12. */
+  void giveUpAbove(long number) {
+    highestJustified.values().removeIf(justified -> justified > number);
+  }
+
   void finalized(Machine machine, Effect.Finalize finalize) {
     Position position = new Position(finalize.signedBySetId(), finalize.justification().round());
     long number = finalize.justification().target().number();

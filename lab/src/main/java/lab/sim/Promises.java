@@ -81,6 +81,15 @@ final class Promises {
     return chain;
   }
 
+  /** S12: the operators have agreed that those blocks are final no longer. */
+  void giveUpAbove(long number) {
+    chain.subList((int) number + 1, chain.size()).clear();
+    for (Record record : records.values()) {
+      record.told = Math.min(record.told, number);
+      record.answered = Math.min(record.answered, number);
+    }
+  }
+
   /** Null until somebody has finalized the block that announced it. */
   @Nullable ValidatorSet set(long setId) {
     return sets.get(setId);

@@ -218,6 +218,13 @@ final class World {
     return isFirst && promises.chain().size() == 1;
   }
 
+  /** S12: the operators skip, and give up the final blocks above that number. */
+  void giveUpAbove(long number) {
+    promises.giveUpAbove(number);
+    termPromises.giveUpAbove(number);
+    passPromises.giveUpAbove(number);
+  }
+
   void start(Machine machine) {
     if (machine.process == null && !machine.isRetired && (isHealed || !machine.isOnStandby)) {
       SimulatedNode.start(this, machine);

@@ -136,6 +136,35 @@ class MirrorTest {
   }
 
   @Test
+  void norIfTheirTermsHaveFallenBelowOneThatTheMirrorHad() throws SignerException {
+    Machine old = withAFallenTerm();
+
+    Signer standby = sharingTheMirrorOf(old).start();
+    standby.carryOut(admission(20));
+    standby.carryOut(prevote(7, 1));
+
+    assertThat(old.logAtStart().trusted()).isFalse();
+  }
+
+  @Test
+  void aTermThatHasFallenStaysSoOnceTheKeyHasVotedAndItsLogStaysTrusted() throws SignerException {
+    SigningLog log = withAFallenTerm().logAtStart();
+
+    assertThat(log.trusted()).isTrue();
+    assertThat(log.term().claim()).isEqualTo(claim(9));
+  }
+
+  private static Machine withAFallenTerm() throws SignerException {
+    Machine machine = Machine.trusted();
+    Signer signer = machine.start();
+    signer.carryOut(admission(130));
+    signer.carryOut(prevote(5, 1));
+    signer.carryOut(List.of(new SigningRequest.LowerTerm(KEY, claim(9))));
+    signer.carryOut(prevote(6, 1));
+    return machine;
+  }
+
+  @Test
   void norOnceACopyOfItsLogHasClaimedTheKeyAndVoted() throws SignerException {
     Machine old = Machine.trusted();
     Machine copy = sharingTheMirrorOf(old);
