@@ -73,7 +73,7 @@ class SkipStoriesTest {
     void giveUpTheLastAdmission() {
       pass(8);
       ChainDisk backup = old.chain.copy();
-      pass(90);
+      pass(50);
       processOf(old).kill();
       world.start(old);
       awaitAdmission(old);
