@@ -52,6 +52,9 @@ class SkipStoriesTest {
     private final Machine old;
     private final Machine standby;
 
+    /** The base of the term that is given up is no lower. */
+    private long formerBase;
+
     Story(long number) {
       Dice dice = new Dice(1, number);
       List<Role> roles = List.of(Role.SOUND, Role.SOUND, Role.SOUND, Role.TWIN);
@@ -76,6 +79,7 @@ class SkipStoriesTest {
       pass(50);
       processOf(old).kill();
       world.start(old);
+      formerBase = old.chain.checkpoint().header().number() - 1;
       awaitAdmission(old);
       for (Machine machine : world.machines.subList(0, 4)) {
         processOf(machine).kill();
@@ -125,18 +129,25 @@ class SkipStoriesTest {
       standby.isRetired = false;
       world.start(standby);
       awaitAdmission(standby);
+      long number = standby.chain.checkpoint().header().number();
+      Promises.require(number < formerBase, "the standby claims below that term", standby, number);
     }
 
     private void awaitAdmission(Machine machine) {
       run.await("it is admitted", List.of(machine), it -> keyOn(it).tenure() == Tenure.ADMITTED);
     }
 
-    /** What {@code history skip} saves (S12). */
+    /** What {@code history skip} saves (S12), once the files with the lost blocks are gone. */
     private static void skip(Machine machine) {
       ChainDisk chain = machine.chain;
       Position target = new Position(chain.checkpoint().setId(), SKIPPED_TO);
       long number = chain.checkpoint().header().number();
       try {
+        for (String name : machine.log.names()) {
+          if (name.startsWith("rounds-")) {
+            machine.log.delete(name);
+          }
+        }
         RoundsLog.open(machine.log, _ -> {})
             .save(
                 new SavedRounds(number, target, List.of(), chain.finalityProof()),
