@@ -259,6 +259,31 @@ test("the mirror and an export keep the term, and each run's greatest claim abov
   assert.deepEqual([term, claims, trusted], [claim(5, 4), kept, true]);
 });
 
+test("a term that has fallen reaches the mirror with the next round, through a stop or a kill", async (context) => {
+  for (const isKilled of [false, true]) {
+    for (const rounds of [[], [9], [9, 10]]) {
+      const { run, change } = await machine(context);
+      await change((log) => log.raiseTerm(claim(130, 1)));
+      const fallen = await run(async (logs) => {
+        if (isKilled) logs.close = () => logs["lock"].close();
+        const log = logs.log(key);
+        log.record(ballot(PREVOTE, 8));
+        await logs.save();
+        log.term = claim(8, 255);
+        log.recordClaims([claim(9, 2)]);
+        await logs.save();
+        for (const round of rounds) {
+          log.record(ballot(PREVOTE, round));
+          await logs.save();
+        }
+      });
+      const log = await run();
+      // Before that round the mirror may still have the old term, which costs the log its trust.
+      if (rounds.length > 0 || log.trusted) assert.deepEqual(log.toJSON(), fallen.toJSON());
+    }
+  }
+});
+
 test("a log and a mirror of format 2, which have no term, stay trusted", async (context) => {
   const { run, folder, mirror } = await machine(context);
   const files = {

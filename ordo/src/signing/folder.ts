@@ -3,12 +3,13 @@
 import { ClassicLevel } from "classic-level";
 import { join } from "node:path";
 import { openEmpty } from "../chain/recovery.js";
-import type { Hash, Key } from "../core/codec/block.js";
+import type { Challenge, Hash, Key } from "../core/codec/block.js";
 import { ensurePlainFile, ifIntact, isPresent, makeFolder, readIfPresent } from "../disk.js";
 import { exportFile, readText, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
+import { compareClaims } from "../core/signing/claim.js";
 import { SigningLog, type LogJson } from "../core/signing/log.js";
 import { movesIn, type Moves } from "./moves.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
@@ -72,6 +73,7 @@ export class SigningFolder {
   /** As of the last save: the keys that were trusted and not retired, and all terms and claims. */
   private keysAtWork = new Set<Key>();
   private claims = "";
+  private terms: Challenge[] = [];
 
   private constructor(
     private readonly options: FolderOptions,
@@ -166,7 +168,11 @@ export class SigningFolder {
   /** S1 */
   async save(): Promise<void> {
     const isTrustSaved = this.own.every((log) => isAtWork(log) === this.keysAtWork.has(log.key));
-    if (this.hasBundles && isTrustSaved && (await this.updateBundles())) return;
+    // Of the file's term and the bundle's, an opening takes the greatest (S13.4).
+    const hasTermFallen = this.own.some(
+      ({ term }, index) => term !== this.terms[index] && compareClaims(term, this.terms[index]) < 0,
+    );
+    if (this.hasBundles && isTrustSaved && !hasTermFallen && (await this.updateBundles())) return;
     this.hasBundles = true;
     const [contents, wereAtWork] = [bundled(this.own), this.keysAtWork];
     const copies = await this.saveLogs();
@@ -186,6 +192,7 @@ export class SigningFolder {
   private noteClaims(): boolean {
     const earlier = this.claims;
     this.claims = this.own.map(({ term, claims }) => [term, claims]).join();
+    this.terms = this.own.map(({ term }) => term);
     return this.claims !== earlier;
   }
 

@@ -98,7 +98,7 @@ export class Mirrors {
       const files = this.readBundles.get(name) ?? this.bundleNamed(name).read();
       this.readBundles.set(name, files);
       const copies = files.flatMap((logs) => logs.get(key) ?? []);
-      for (const copy of copies) mirror.log.absorb(copy);
+      for (const copy of copies) mirror.log.absorbMirrored(copy);
       mirror.isTorn ||= copies.length < files.length;
       if (copies.length === files.length) mirror.bundles.push(name);
       if (copies.length === 0) mirror.log.trusted = false;
@@ -204,7 +204,7 @@ export class Mirrors {
     const copy = SigningLog.fromJSON(log);
     const earlier = this.read(log.key);
     const { trusted, retired } = earlier?.log.isFurtherThan(copy) ? earlier.log : log;
-    if (earlier) copy.absorb(earlier.log);
+    if (earlier) copy.absorbMirrored(earlier.log);
     const own = isOpening && isTidying ? this.bundlePrefix : this.bundleName;
     const named = isTidying ? earlier?.bundles : this.stored(log.key)?.bundles;
     const bundles = named?.filter((name) => !name.startsWith(own)) ?? [];

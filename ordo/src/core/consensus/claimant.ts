@@ -160,6 +160,10 @@ export abstract class Claimant {
   takeMove({ mark, counted }: Move): void {
     const claims = this.ownAmong(counted);
     if (this.claim && claims.includes(this.claim)) this.anchor ??= mark;
+    this.takeFinal(claims);
+  }
+
+  protected takeFinal(claims: Challenge[]): void {
     if (this.giveWayTo(claims)) this.isReplaced = this.signer.wasAdmitted;
   }
 

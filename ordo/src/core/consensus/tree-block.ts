@@ -16,6 +16,8 @@ export class TreeBlock {
   author: Key = "";
   /** S2. Settled when the block becomes live. */
   isFresh = false;
+  /** S13.4: the number of its chain's highest block that came from the node's own disks. */
+  oldHeight = 0;
   /** This process sealed it. */
   isOwn = false;
   /** The set that authors this block's children (B2). */

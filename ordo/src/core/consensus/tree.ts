@@ -82,6 +82,7 @@ export class BlockTree {
     this.head = this.notedHead = this.finalized = new TreeBlock(finalized);
     this.finalized.status = "valid";
     this.finalized.nextAuthors = set;
+    this.finalized.oldHeight = finalized.number;
     clock.follow(finalized, true);
   }
 
@@ -256,7 +257,9 @@ export class BlockTree {
     if (!block.author) return !this.reloaded.has(header.hash);
     if (!this.admits(block, parent)) return true;
     const isEchoed = parent.isFresh || !!header.echo?.some((value) => this.isNew(value));
-    block.isFresh = isEchoed && !this.reloaded.has(header.hash);
+    const isReloaded = this.reloaded.has(header.hash);
+    block.isFresh = isEchoed && !isReloaded;
+    block.oldHeight = isReloaded ? header.number : parent.oldHeight;
     block.nextAuthors = header.announcement ?? parent.nextAuthors;
     this.relateToFinalized(block, parent);
     parent.children.push(block);

@@ -22,6 +22,7 @@ export interface View {
   readonly inSight: (TreeBlock | undefined)[];
   readonly heartbeats: Heartbeats;
   readonly counting?: Counting;
+  readonly caughtUp: boolean;
   readonly heardAtTimer?: number;
   logsChanged: boolean;
 }

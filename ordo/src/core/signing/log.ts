@@ -160,9 +160,19 @@ export class SigningLog {
 
   /** S10 */
   isFurtherThan(other: SigningLog): boolean {
-    const order = compareClaims(this.term, other.term);
-    const highest = [other.floor, ...other.votes].sort(comparePositions).at(-1)!;
-    return order === 0 ? this.isAheadOf(highest) : order > 0;
+    const order = comparePositions(this.highest, other.highest);
+    return (order || compareClaims(this.term, other.term)) > 0;
+  }
+
+  private get highest(): Position {
+    return [this.floor, ...this.votes].sort(comparePositions).at(-1)!;
+  }
+
+  /** S10's writing, for two parts of a mirror. A term may have fallen, so the further one's counts. */
+  absorbMirrored(other: SigningLog): void {
+    if (other.isFurtherThan(this)) this.term = other.term;
+    this.absorbSigned(other);
+    this.recordClaims(other.claims);
   }
 
   hasVotesOf({ floor, votes }: SigningLog): boolean {
