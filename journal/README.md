@@ -25,7 +25,7 @@ Each area is a folder of [`decisions/`](decisions/), and the records of past run
 |---|---|
 | The aim | [The main job](decisions/aim/main-job-and-target.md), [the spec first](decisions/aim/spec-first.md), [why it was amended](decisions/aim/spec-amendments.md), [public formats](decisions/aim/public-formats.md), [parting the spec](decisions/aim/parting-the-spec.md) |
 | Finality | [Voting at once](decisions/finality/fast-finality.md), [backup authors](decisions/finality/backup-authors.md), [which backup goes next](decisions/finality/voters-first.md), [authors' words](decisions/finality/words.md), [counting votes](decisions/finality/counting-votes.md), [how far a vote reaches](decisions/finality/reach.md), [vote gossip](decisions/finality/vote-gossip.md), [overload](decisions/finality/overload.md), [conflicting finality](decisions/finality/conflicting-finality.md) |
-| Never signing twice | [Deleting the waits](decisions/signing/deleting-the-waits.md), [coming back](decisions/signing/coming-back.md), [freshness by challenge](decisions/signing/freshness-by-challenge.md), [wrong clocks](decisions/signing/wrong-clocks.md), [chain clocks that part](decisions/signing/parted-clocks.md), [which clock to believe](decisions/signing/confirmed-time.md), [hearing a twin](decisions/signing/twins.md), [heartbeats take every path](decisions/signing/heartbeats-take-every-path.md), [keeping what a vote needs](decisions/signing/saved-rounds.md), [the order of signing](decisions/signing/signing-order.md), [switching and shadowing](decisions/signing/switching-and-shadowing.md), [a vote that nobody had](decisions/signing/own-votes-dropped.md), [two nodes behind one signer](decisions/signing/pairs.md), [a log in any order](decisions/signing/signing-in-any-order.md), [a node answers every wish](decisions/signing/pairs-answer-every-wish.md), [pairs against generated bugs](decisions/signing/pairs-mutants.md), [terms](decisions/signing/terms.md), [claims in pairs](decisions/signing/claims-in-pairs.md) |
+| Never signing twice | [Deleting the waits](decisions/signing/deleting-the-waits.md), [coming back](decisions/signing/coming-back.md), [freshness by challenge](decisions/signing/freshness-by-challenge.md), [wrong clocks](decisions/signing/wrong-clocks.md), [chain clocks that part](decisions/signing/parted-clocks.md), [which clock to believe](decisions/signing/confirmed-time.md), [hearing a twin](decisions/signing/twins.md), [heartbeats take every path](decisions/signing/heartbeats-take-every-path.md), [keeping what a vote needs](decisions/signing/saved-rounds.md), [the order of signing](decisions/signing/signing-order.md), [switching and shadowing](decisions/signing/switching-and-shadowing.md), [a vote that nobody had](decisions/signing/own-votes-dropped.md), [two nodes behind one signer](decisions/signing/pairs.md), [a log in any order](decisions/signing/signing-in-any-order.md), [a node answers every wish](decisions/signing/pairs-answer-every-wish.md), [pairs against generated bugs](decisions/signing/pairs-mutants.md), [terms](decisions/signing/terms.md), [terms that fall](decisions/signing/falling-terms.md), [claims in pairs](decisions/signing/claims-in-pairs.md) |
 | Execution | [The program](decisions/execution/the-program.md), [the sandbox](decisions/execution/sandbox.md), [large programs](decisions/execution/large-programs.md), [a second opinion](decisions/execution/second-opinion.md), [the allocator](decisions/execution/bump-allocator.md), [outcomes](decisions/execution/outcomes-not-events.md), [fuel prices](decisions/execution/fuel-prices.md), [fees in a flood](decisions/execution/fees-in-a-flood.md), [running ahead](decisions/execution/running-ahead.md), [replaying calls](decisions/execution/replaying-calls.md), [predicting conflicts](decisions/execution/predicting-conflicts.md), [confirming a rejection](decisions/execution/confirming-a-rejection.md), [large blocks](decisions/execution/large-blocks.md), [the stake](decisions/execution/stake.md), [building the stake](decisions/execution/building-stake.md), [a roll call before each handover](decisions/execution/roll-call.md), [a wallet's questions](decisions/execution/queries.md) |
 | The node | [The layout](decisions/node/layout.md), [parting `Consensus`](decisions/node/parting-consensus.md), [the loop and the pool](decisions/node/pool-and-loop.md), [stepping the real node](decisions/node/stepping-the-node.md), [refusing early](decisions/node/refusing-early.md), [steady under overload](decisions/node/steady-under-overload.md), [wallets that come back](decisions/node/wallets-that-come-back.md), [one measure at the door](decisions/node/one-measure-at-the-door.md), [paying for needed votes](decisions/node/paying-for-needed-votes.md), [what a full pool keeps](decisions/node/fair-pool.md), [who waits after a lost slot](decisions/node/sharing-a-queue.md), [saving what was accepted](decisions/node/accepted-transactions.md), [keeping it until it is final](decisions/node/accepted-means-kept.md), [a share for each address](decisions/node/rpc-shares.md), [sync](decisions/node/sync-without-modes.md), [one fetcher](decisions/node/one-fetcher.md), [prices for peers](decisions/node/prices.md), [blocks in slots far ahead](decisions/node/far-slots.md), [joining](decisions/node/joining.md), [what a join trusts](decisions/node/what-a-join-trusts.md), [a chain that went back](decisions/node/chain-gone-back.md), [the state's layout](decisions/node/state-layout.md), [row files](decisions/node/row-files.md), [forgetting blocks](decisions/node/forgetting-blocks.md), [serving crowds](decisions/node/serving-crowds.md), [measuring it](decisions/node/measuring-the-real-node.md), [starting together](decisions/node/starting-together.md), [one record for each nonce](decisions/node/one-record-for-each-nonce.md), [features in the greeting](decisions/node/features-in-the-greeting.md), [the operator's listener](decisions/node/operator-listener.md), [stored formats](decisions/node/stored-formats.md) |
 | Speed | [The fast preset](decisions/speed/fast-preset.md), [routes](decisions/speed/routes.md), [near peers](decisions/speed/near-peers.md), [trees](decisions/speed/trees.md), [giving way](decisions/speed/giving-way.md), [what a payment costs](decisions/speed/cost-of-a-payment.md), [short queues](decisions/speed/short-queues.md), [a submission through RPC](decisions/speed/a-submission-through-rpc.md), [the cost of an event](decisions/speed/cost-of-an-event.md), [signatures in lanes](decisions/speed/signatures-in-lanes.md), [lanes that stay cold](decisions/speed/lanes-that-stay-cold.md), [submissions in groups](decisions/speed/submissions-in-groups.md), [each call once](decisions/speed/each-call-once.md), [rows as patches](decisions/speed/rows-as-patches.md), [updating rows in place](decisions/speed/updating-rows-in-place.md), [the syncs of a vote](decisions/speed/syncs-of-a-vote.md), [votes from few peers](decisions/speed/few-suppliers.md), [overlapping blocks](decisions/speed/overlapping-blocks.md), [a quicker start](decisions/speed/a-quicker-start.md), [early submissions](decisions/speed/early-submissions.md), [late rivals](decisions/speed/late-rivals.md), [a backlog on short slots](decisions/speed/backlog-on-short-slots.md), [the whole network](decisions/speed/whole-network.md), [Kestrel's two paths](decisions/speed/two-paths.md), [one record for each transaction](decisions/speed/one-record-for-each-transaction.md), [a lazy pool](decisions/speed/lazy-pool.md) |

@@ -1161,6 +1161,24 @@ class PairSignerTest {
   }
 
   @Test
+  @KnownBug(value = "signer-keeps-term-above-chain", failsWith = "the term's base")
+  void aTermFallsOnceBothNodesAreAdmittedFarBelowIt() throws SignerException {
+    disk.cutPower(0);
+    try (SlashingProtection logs =
+        SlashingProtection.open(GENESIS, List.of(KEY), disk, mirror, true)) {
+      logs.trust(List.of(KEY), 500);
+    }
+    restart();
+
+    for (int node : List.of(A, B)) {
+      say(node, new ClaimMessage.Admitted(KEY, Claim.of(drawClaim(node))));
+    }
+
+    Claim term = last(A, ClaimMessage.Terms.class).keys().getFirst().term().claim();
+    assertThat(term.base()).as("the term's base").isEqualTo(8);
+  }
+
+  @Test
   void aClaimFromBeforeAKeyLeftProvesNothingOnceItIsBack() throws SignerException {
     loseTheLog();
     restartWithoutB();
