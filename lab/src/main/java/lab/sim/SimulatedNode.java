@@ -105,7 +105,7 @@ final class SimulatedNode {
         isTraitor ? machine.seeds : world.keyOperator.seedsAtStart(machine, machine.seeds);
     this.signer =
         Signer.open(world.genesis.hash(), seeds, machine.log, machine.mirror, machine.autoResume);
-    if (world.keyOperator.isAtWork()) {
+    if (world.keyOperator.isAtWork() || world.hasGivenUp) {
       unreadClaims(world, machine).readAtStart(signer);
     }
     List<SigningLog> logs = isTraitor ? List.of() : signer.logs();
@@ -575,8 +575,13 @@ final class SimulatedNode {
 
   /** Without changes of keys, the chain never grows while no process reads it for a log. */
   private static UnreadClaims unreadClaims(World world, Machine machine) {
-    long finalized = machine.chain.checkpoint().header().number();
-    return new UnreadClaims(world.params, finalized, machine.chain::finalizedAt);
+    ChainDisk chain = machine.chain;
+    return new UnreadClaims(
+        world.params,
+        chain.checkpoint().header(),
+        chain.checkpoint().setId(),
+        chain.finalityProof(),
+        chain::finalizedAt);
   }
 
   private void awaitOperator() {

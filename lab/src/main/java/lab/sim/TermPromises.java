@@ -63,7 +63,6 @@ final class TermPromises {
   private final Set<Key> copied = new HashSet<>();
   private final Set<Key> outOfEarshot = new HashSet<>();
   private long admittedMillis = Long.MIN_VALUE;
-  private boolean hasGivenUp;
 
   TermPromises(World world) {
     this.world = world;
@@ -80,7 +79,6 @@ final class TermPromises {
   /** S12: an admission in a block that is given up replaces nobody. */
   void giveUpAbove(long number) {
     greatest.values().removeIf(tenancy -> tenancy.finalized > number);
-    hasGivenUp = true;
   }
 
   /** One holder now has a copy of the other's log, and so its term. */
@@ -130,7 +128,10 @@ final class TermPromises {
         case SigningRequest.BeginTerm(Key key, Claim term) -> admitted(node, node, key, term);
         case SigningRequest.LowerTerm _ ->
             Promises.require(
-                hasGivenUp, "a term falls only if its block was given up", node.machine, order);
+                world.hasGivenUp,
+                "a term falls only if its block was given up",
+                node.machine,
+                order);
         case SigningRequest.Cast(Key key, Ballot ballot) -> voted(node, node, key, ballot);
         case SigningRequest.Seal(Key key, UnsealedHeader header, _) ->
             sealed(node, node, key, header);

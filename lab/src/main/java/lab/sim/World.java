@@ -48,6 +48,8 @@ final class World {
   /** From then on no fault strikes, and wires and disks are as quick as the spec assumes. */
   boolean isHealed;
 
+  boolean hasGivenUp;
+
   long digest;
 
   /** The keys and machines that have used the operator's word that the network is new (S2). */
@@ -220,6 +222,7 @@ final class World {
 
   /** S12: the operators skip, and give up the final blocks above that number. */
   void giveUpAbove(long number) {
+    hasGivenUp = true;
     promises.giveUpAbove(number);
     termPromises.giveUpAbove(number);
     passPromises.giveUpAbove(number);

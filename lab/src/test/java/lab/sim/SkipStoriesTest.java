@@ -26,16 +26,17 @@ class SkipStoriesTest {
   private static final long SKIPPED_TO = 1_000_000;
 
   /** {@link CheapSignatures} loads this afresh. It gives the promise that broke, or else "". */
-  public static final class Stories implements BiFunction<Boolean, Long, String> {
+  public static final class Stories implements BiFunction<String, Long, String> {
     @Override
-    public String apply(Boolean staysDown, Long number) {
+    public String apply(String name, Long number) {
       try {
         Story story = new Story(number);
         story.giveUpTheLastAdmission();
-        if (staysDown) {
-          story.returnAfterTheFailover();
-        } else {
-          story.wakeBesideTheStandby();
+        switch (name) {
+          case "frozen" -> story.wakeBesideTheStandby();
+          case "down" -> story.returnAfterTheFailover(0);
+          case "copied chain" -> story.returnAfterTheFailover(1);
+          default -> story.returnAfterTheFailover(60);
         }
         return "";
       } catch (Violation violation) {
@@ -108,9 +109,18 @@ class SkipStoriesTest {
       requireReplaced();
     }
 
-    /** It comes back in a stall that its key could end, while the standby is cut off. */
-    void returnAfterTheFailover() {
+    /**
+     * It comes back in a stall that its key could end, while the standby is cut off.
+     *
+     * @param unreadSlots unless 0, it comes with a copy of the chain from so long after the
+     *     failover
+     */
+    void returnAfterTheFailover(int unreadSlots) {
       startTheStandby();
+      if (unreadSlots > 0) {
+        pass(unreadSlots);
+        old.chain = standby.chain.copy();
+      }
       world.wires.isolateOnly(List.of(standby));
       pass(6);
       processOf(others.getLast()).kill();
@@ -172,18 +182,24 @@ class SkipStoriesTest {
     }
   }
 
-  private static List<String> tell(boolean staysDown) {
-    BiFunction<Boolean, Long, String> stories = CheapSignatures.create(Stories.class);
-    return LongStream.range(0, TELLINGS).mapToObj(each -> stories.apply(staysDown, each)).toList();
+  private static List<String> tell(String name) {
+    BiFunction<String, Long, String> stories = CheapSignatures.create(Stories.class);
+    return LongStream.range(0, TELLINGS).mapToObj(each -> stories.apply(name, each)).toList();
   }
 
   @Test
   void theOldProcessGivesWayToAStandbyWhoseClaimIsBelowItsFormerTerm() {
-    assertThat(tell(false)).containsOnly("");
+    assertThat(tell("frozen")).containsOnly("");
   }
 
   @Test
   void soDoesOneThatWasDownFromTheSkipUntilAfterTheFailover() {
-    assertThat(tell(true)).containsOnly("");
+    assertThat(tell("down")).containsOnly("");
+  }
+
+  @Test
+  void evenIfItStartsAboveTheStandbysClaimWhetherOrNotTheChainHasPassedItsTerm() {
+    assertThat(tell("copied chain")).containsOnly("");
+    assertThat(tell("long copied chain")).containsOnly("");
   }
 }

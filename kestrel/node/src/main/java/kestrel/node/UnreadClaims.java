@@ -3,13 +3,18 @@ package kestrel.node;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import kestrel.crypto.Hash;
 import kestrel.crypto.Key;
 import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.block.Header;
+import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
 import kestrel.protocol.signing.SigningRequest;
+import kestrel.protocol.vote.FinalityProof;
+import kestrel.protocol.vote.Justification;
+import kestrel.protocol.vote.Position;
 import kestrel.protocol.wire.BoundedMap;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
@@ -30,22 +35,33 @@ public final class UnreadClaims {
 
   private final ChainParams params;
   private final long finalizedNumber;
+  private final Position mark;
   private final LongFunction<@Nullable Header> finalizedAt;
 
   /** The keys of a node mostly go through the same few blocks. */
   private final Map<Long, Header> headers = new BoundedMap<>(MOST_WHILE_RUNNING);
 
   public UnreadClaims(
-      ChainParams params, long finalizedNumber, LongFunction<@Nullable Header> finalizedAt) {
+      ChainParams params,
+      Header finalized,
+      long setId,
+      FinalityProof proof,
+      LongFunction<@Nullable Header> finalizedAt) {
     this.params = params;
-    this.finalizedNumber = finalizedNumber;
+    this.finalizedNumber = finalized.number();
+    this.mark =
+        proof.latest() instanceof Justification latest
+            ? new Position(finalized.announcement() == null ? setId : setId - 1, latest.round())
+            : Position.ZERO;
     this.finalizedAt = finalizedAt;
   }
 
   static UnreadClaims in(Store store) {
     return new UnreadClaims(
         store.genesis().params(),
-        store.finalized().number(),
+        store.blocks().finalized(),
+        store.blocks().setId(),
+        store.blocks().finalityProof(),
         number ->
             store.blocks().finalizedHash(number) instanceof Hash hash
                 ? store.blocks().header(hash)
@@ -75,7 +91,22 @@ public final class UnreadClaims {
     }
   }
 
+  /** Such a term hides a standby's claim, wherever in the new chain that is. */
+  private boolean isGivenUp(Claim term) {
+    long last = Math.min(finalizedNumber, term.base() + Claim.window(params));
+    return term.isOfAProcess()
+        && LongStream.rangeClosed(term.base() + 1, last)
+            .mapToObj(number -> headers.computeIfAbsent(number, finalizedAt::apply))
+            .noneMatch(header ->
+                header == null
+                    || header.echo().stream()
+                        .anyMatch(value -> Claim.ORDER.compare(Claim.of(value), term) == 0));
+  }
+
   private @Nullable String doubtOf(SigningLog own, ClaimSecret secret, long most) {
+    if (mark.isAfter(own.floor()) && isGivenUp(own.term().claim())) {
+      return "the block that admitted it was given up, and the chain has gone on without it";
+    }
     long voted = own.votes().stream().mapToLong(vote -> vote.target().number()).max().orElse(0);
     long below = own.term().readUpTo(voted);
     if (finalizedNumber - below > most) {

@@ -431,7 +431,11 @@ public final class SlashingProtection implements AutoCloseable {
       return "its mirror has another vote in the place of one of its own";
     }
     Term theirs = copy.log().term();
+    boolean hasFallen =
+        log.term().claim().isGreaterThan(theirs.claim())
+            && copy.log().reached().isAfter(log.reached());
     if (theirs.claim().isGreaterThan(log.term().claim())
+        || hasFallen
         || (isBehind(log, copy) && theirs.later().stream().anyMatch(log.term()::isOvertakenBy))) {
       return "its mirror shows that a later process has had the key";
     }

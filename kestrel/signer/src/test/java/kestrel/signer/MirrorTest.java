@@ -154,8 +154,23 @@ class MirrorTest {
     assertThat(log.term().claim()).isEqualTo(claim(9));
   }
 
-  private static Machine withAFallenTerm() throws SignerException {
+  @Test
+  void aFolderFromBeforeTheFallGetsNoTrustFromTheLesserTerm() throws SignerException {
     Machine machine = Machine.trusted();
+    machine.start().carryOut(admission(50));
+    MemoryDisk backup = machine.logDisk.copy();
+    letATermFall(machine);
+
+    machine.logDisk = backup;
+
+    assertThat(machine.logAtStart().trusted()).isFalse();
+  }
+
+  private static Machine withAFallenTerm() throws SignerException {
+    return letATermFall(Machine.trusted());
+  }
+
+  private static Machine letATermFall(Machine machine) throws SignerException {
     Signer signer = machine.start();
     signer.carryOut(admission(130));
     signer.carryOut(prevote(5, 1));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +62,9 @@ final class ClaimDesk {
 
     /** That of the node's F at this start. It reads every block above. */
     final long firstSlot;
+
+    /** Each log's term at this start, until it falls. Every claim of this run is drawn after it. */
+    final Map<Key, Claim> firstTerms = new HashMap<>();
 
     final Map<Key, Draw> draws = new TreeMap<>();
     final Map<Key, Admission> admissions = new HashMap<>();
@@ -155,7 +159,8 @@ final class ClaimDesk {
 
   private void forget(Key key) {
     for (Session session : sessions.values()) {
-      Stream.of(session.draws, session.admissions, session.unsaved).forEach(by -> by.remove(key));
+      Stream.of(session.firstTerms, session.draws, session.admissions, session.unsaved)
+          .forEach(by -> by.remove(key));
       session.undrawn.remove(key);
       session.stale.put(key, session.greatestDrawn.getOrDefault(key, Claim.ZERO));
     }
@@ -198,7 +203,9 @@ final class ClaimDesk {
     if (!sessions.containsKey(seat)) {
       long run = random.nextLong() >>> Short.SIZE;
       ownRuns.add(run);
-      sessions.put(seat, new Session(run, seat.finalizedSlot()));
+      Session session = new Session(run, seat.finalizedSlot());
+      signer.logs().forEach(log -> session.firstTerms.put(log.key(), log.term().claim()));
+      sessions.put(seat, session);
       mayHaveChanged = true;
     }
   }
@@ -222,6 +229,7 @@ final class ClaimDesk {
         session.admissions.put(key, new Admission(claim, nowMillis, seat.finalizedSlot()));
         terms.get(seat.index).merge(key, claim, GREATER);
         session.unsaved.put(key, claim);
+        lowerTermIfLeft(seat, key);
         raiseTerm(seat, key);
       }
       default -> {}
@@ -387,11 +395,37 @@ final class ClaimDesk {
 
   /** A term that is too high would hide every standby, so it takes two. */
   private void raiseTerm(Seat seat, Key key) {
-    Claim agreed = termAt(seat, key);
-    if (attendance.seats().size() == 2 && !failsOver && !seat.equals(attendance.chosen())) {
-      agreed = BinaryOperator.minBy(Claim.ORDER).apply(agreed, termAt(partnerOf(seat), key));
-    }
+    Claim agreed =
+        witnesses(seat).stream().map(each -> termAt(each, key)).min(Claim.ORDER).orElseThrow();
     orders.add(new SigningRequest.BeginTerm(key, agreed));
+  }
+
+  /** So would one whose block was given up. The log has kept none of the claims below it. */
+  private void lowerTermIfLeft(Seat seat, Key key) {
+    Map<Seat, Claim> lower = new HashMap<>();
+    for (Seat witness : witnesses(seat)) {
+      if (!(sessions.get(witness) instanceof Session session
+          && session.admissions.get(key) instanceof Admission admission
+          && admission.claim.base() + Claim.window(params)
+              <= session.firstTerms.getOrDefault(key, Claim.ZERO).base())) {
+        return;
+      }
+      lower.put(witness, admission.claim);
+    }
+    sessions.values().forEach(session -> session.firstTerms.remove(key));
+    terms.forEach(by -> by.remove(key));
+    overtakers.remove(key);
+    mayRegainTrust.remove(key);
+    orders.add(new SigningRequest.LowerTerm(key, Collections.min(lower.values(), Claim.ORDER)));
+    lower.forEach((witness, claim) -> {
+      terms.get(witness.index).put(key, claim);
+      orders.add(new SigningRequest.LogClaim(key, claim));
+    });
+  }
+
+  /** The nodes whose word it takes to change a term: this one, and in a true pair its partner. */
+  private List<Seat> witnesses(Seat seat) {
+    return failsOver || seat.equals(attendance.chosen()) ? List.of(seat) : attendance.seats();
   }
 
   /** The greatest claim by which that node has said that the key was admitted. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
@@ -49,6 +50,7 @@ import kestrel.protocol.pair.Wish;
 import kestrel.protocol.signing.Claim;
 import kestrel.protocol.signing.ClaimSecret;
 import kestrel.protocol.signing.SigningLog;
+import kestrel.protocol.signing.Term;
 import kestrel.protocol.stake.Statement;
 import kestrel.protocol.vote.Ballot;
 import kestrel.protocol.vote.Beat;
@@ -1161,21 +1163,58 @@ class PairSignerTest {
   }
 
   @Test
+  void aTermFallsOnceBothNodesAreAdmittedAWindowBelowItAndTheLogKnowsBothClaims()
+      throws SignerException {
+    restartWithATermOfBase(8 + 64);
+
+    Claim first = admit(A);
+    assertThat(termToldTo(B).claim().base()).as("on one node's word").isEqualTo(8 + 64);
+    Claim second = admit(B);
+
+    restart();
+    say(A, new ClaimMessage.Start(last(A, Keys.class).run()));
+    assertThat(termToldTo(A))
+        .isEqualTo(
+            Term.NONE
+                .logging(first)
+                .logging(second)
+                .raisedTo(Collections.min(List.of(first, second), Claim.ORDER)));
+  }
+
+  @Test
   @KnownBug(value = "signer-keeps-term-above-chain", failsWith = "the term's base")
-  void aTermFallsOnceBothNodesAreAdmittedFarBelowIt() throws SignerException {
+  void soItDoesIfTheChainIsOnlyALittleBelowIt() throws SignerException {
+    restartWithATermOfBase(8 + 63);
+
+    admit(A);
+    admit(B);
+
+    assertThat(termToldTo(A).claim().base()).as("the term's base").isEqualTo(8);
+  }
+
+  private void restartWithATermOfBase(long base) throws SignerException {
     disk.cutPower(0);
     try (SlashingProtection logs =
         SlashingProtection.open(GENESIS, List.of(KEY), disk, mirror, true)) {
-      logs.trust(List.of(KEY), 500);
+      logs.trust(List.of(KEY), base + 1);
     }
     restart();
+    say(B, new ClaimMessage.Start(last(B, Keys.class).run()));
+  }
 
-    for (int node : List.of(A, B)) {
-      say(node, new ClaimMessage.Admitted(KEY, Claim.of(drawClaim(node))));
-    }
+  /** The key also votes, which brings its term to the mirror. */
+  private Claim admit(int node) throws SignerException {
+    Claim claim = Claim.of(drawClaim(node));
+    say(node, new ClaimMessage.Admitted(KEY, claim));
+    List.of(A, B).forEach(each -> progress[each] = at(6 + node, 10));
+    say(A, progress[A]);
+    say(B, progress[B]);
+    agree(prevote(6 + node, 1));
+    return claim;
+  }
 
-    Claim term = last(A, ClaimMessage.Terms.class).keys().getFirst().term().claim();
-    assertThat(term.base()).as("the term's base").isEqualTo(8);
+  private Term termToldTo(int node) {
+    return last(node, ClaimMessage.Terms.class).keys().getFirst().term();
   }
 
   @Test

@@ -72,6 +72,11 @@ public record Claim(long base, long run, long tag) implements Encodable {
         (long) Integer.reverseBytes((int) base) << 32 | run >>> 16, run << 48 | tag);
   }
 
+  /** Whether, as a term, it is a process's claim, and not zeros or one above all (S10, S13.4). */
+  public boolean isOfAProcess() {
+    return run != 0 && run != SIX_BYTES;
+  }
+
   public boolean isGreaterThan(Claim other) {
     return ORDER.compare(this, other) > 0;
   }
