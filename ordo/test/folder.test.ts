@@ -284,6 +284,18 @@ test("a term that has fallen reaches the mirror with the next round, through a s
   }
 });
 
+test("a folder whose term was given up gets no trust from a mirror that has gone on with a lesser one", async (context) => {
+  const { run, change, folder } = await machine(context);
+  await change((log) => log.raiseTerm(claim(130, 1)));
+  cpSync(folder, `${folder}-old`, { recursive: true });
+  await change((log) => {
+    log.term = claim(8, 255);
+    log.record(ballot(PREVOTE, 20));
+  });
+  const old = await run(undefined, { folder: `${folder}-old` });
+  assert.deepEqual([old.trusted, (await run()).trusted], [false, true]);
+});
+
 test("a log and a mirror of format 2, which have no term, stay trusted", async (context) => {
   const { run, folder, mirror } = await machine(context);
   const files = {

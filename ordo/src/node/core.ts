@@ -91,7 +91,7 @@ export abstract class Core extends EventEmitter<Events> {
     );
     this.consensus.isRunning = true;
     for (const signer of active.filter(({ log }) => log.trusted)) {
-      const reason = reasonToDistrust(this.consensus, signer, (hash) => store.header(hash));
+      const reason = reasonToDistrust(this.consensus, signer, store);
       if (!reason) continue;
       report(`WARNING: the log of key ${signer.key} is no longer trusted: ${reason}`);
       signer.doubt();

@@ -43,7 +43,10 @@ function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefine
   if (!mirror) return "is missing or damaged";
   if (!mirror.log.trusted) return "is untrusted, or lacks a part";
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
-  if (log.exceedsTerm(mirror.log.term)) return "shows an admission that the log does not";
+  // A later admission has a lesser term, if the log's was given up (S13.4).
+  const hasOtherTerm = compareClaims(mirror.log.term, log.term) !== 0;
+  if (log.exceedsTerm(mirror.log.term) || (hasOtherTerm && mirror.log.isFurtherThan(log)))
+    return "shows an admission that the log does not";
   const isOld = log.lacksSignedOf(mirror.log);
   const hasOthersClaim = mirror.log.claims.some((it) => log.exceedsTerm(it) && !log.knows(it));
   if (isOld && hasOthersClaim) return "has a claim and signatures that the log lacks";
