@@ -8,9 +8,10 @@
 By reading, `history trust` could do the same, with the tip of a fork that then lost.
 
 **Fix.** A running node [lets a term fall](../../decisions/signing/falling-terms.md) once it has heard from the present, and its chain lacks that term (S13.4). The mirror follows the log that has voted furthest (S10).
+A log is untrusted at a start if the chain has gone on without its term (S13.3). A signer lets its term fall once both nodes are admitted far below it (G13.2).
 
-**Cost.** Nothing while no block is given up. After a fall, a key that restarts before its next vote or admission finds a greater term in its mirror, and its log is untrusted until it is admitted. So is a node that must fetch one of its own earlier claims again.
+**Cost.** A start reads a header or two more for each key. Otherwise nothing while no block is given up. After a fall, a key that restarts before its next vote or admission finds a greater term in its mirror, and its log is untrusted until it is admitted. So is a node that must fetch one of its own earlier claims again.
 
-**What remains.** [A signer's term does not fall](../open/signer-keeps-term-above-chain.md).
+**What remains.** [A signer's term does not always fall](../open/signer-keeps-term-above-chain.md). And S13.3 cannot check a term that `history trust` or a fall has made, until the key is next admitted.
 
-**Tests.** `SkipStoriesTest`, which without the fix has a second seal or vote in 4 of 4 tellings; the vectors of S13.4; and `MirrorTest`. The tester's case passes on both clients.
+**Tests.** `SkipStoriesTest`, which without the fix has a second seal or vote in 4 of 4 tellings; the vectors of S13.4; `MirrorTest` and `PairSignerTest`. The tester's case passes on both clients.

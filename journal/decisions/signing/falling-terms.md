@@ -26,6 +26,13 @@ It falls to the blocks that the process found on its disks, and not to F. An ope
 A mirror kept the greatest term, so every start after a fall would have been untrusted. Kestrel's mirror is many files that are joined in any order, so it cannot simply be lowered.
 It now takes the term of the log that has got furthest in the rounds, and goes by the terms only where those are level. No format changes. An earlier release that opens such a mirror may take the greater term, and distrust the log.
 
+## What a tester broke
+
+The first version had only S13.4 and the mirror's new order. A tester got a key slashed with it, on real processes, in 2 runs of 2. The old machine was down through the skip, passed its standby's claim without catching up, and was restarted. The claim was then on its disk, and the term fell only to above it.
+So a start now distrusts a log if a later round than its floor has finalized a chain that lacks its term (S13.3). That needs no search for the claim, which may be anywhere.
+
+The tester also read that a replaced folder no longer found a greater term in a mirror whose own had fallen. A mirror that is further now costs a log its trust if their terms differ either way.
+
 ## A wrong first story
 
 The story first passed without the fix. The saved rounds still held the lost blocks, and gave them back. It now deletes those, and demands that the standby's claim is below the old term.
