@@ -15,7 +15,11 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Position;
 import kestrel.signer.RoundsLog;
+import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.signer.Signer;
+import kestrel.signer.SignerException;
+import kestrel.signer.SlashingProtection;
 import lab.Dice;
 import lab.sim.Scenario.Role;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,10 @@ class SkipStoriesTest {
           case "frozen" -> story.wakeBesideTheStandby();
           case "down" -> story.returnAfterTheFailover(0);
           case "copied chain" -> story.returnAfterTheFailover(1);
+          case "trusted" -> {
+            story.trustTheOldLogAsBeforeTheSkip();
+            story.returnAfterTheFailover(1);
+          }
           default -> story.returnAfterTheFailover(60);
         }
         return "";
@@ -89,6 +97,15 @@ class SkipStoriesTest {
       }
       world.giveUpAbove(backup.checkpoint().header().number());
       others.forEach(world::start);
+    }
+
+    void trustTheOldLogAsBeforeTheSkip() {
+      List<Key> keys = List.of(Signer.keyOf(old.seeds.getFirst()));
+      try (var logs = SlashingProtection.open(world.genesis.hash(), keys, old.log, old.mirror, true)) {
+        logs.trust(keys, formerBase + 10);
+      } catch (SignerException e) {
+        throw new IllegalStateException(e);
+      }
     }
 
     /** It is frozen while the standby takes over, and hears none of that one's votes. */
@@ -201,5 +218,11 @@ class SkipStoriesTest {
   void evenIfItStartsAboveTheStandbysClaimWhetherOrNotTheChainHasPassedItsTerm() {
     assertThat(tell("copied chain")).containsOnly("");
     assertThat(tell("long copied chain")).containsOnly("");
+  }
+
+  @Test
+  @KnownBug(value = "trusted-term-outlasts-skip", failsWith = "a log never resumes")
+  void orIfItsOperatorHadTrustedItsLog() {
+    assertThat(tell("trusted")).containsOnly("");
   }
 }
