@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import kestrel.crypto.Key;
+import kestrel.crypto.KnownBug;
 import kestrel.engine.validator.KeyState;
 import kestrel.engine.validator.Tenure;
 import kestrel.files.MemoryDisk;
@@ -15,8 +17,6 @@ import kestrel.protocol.block.ChainParams;
 import kestrel.protocol.signing.SavedRounds;
 import kestrel.protocol.vote.Position;
 import kestrel.signer.RoundsLog;
-import kestrel.crypto.Key;
-import kestrel.crypto.KnownBug;
 import kestrel.signer.Signer;
 import kestrel.signer.SignerException;
 import kestrel.signer.SlashingProtection;
@@ -101,7 +101,8 @@ class SkipStoriesTest {
 
     void trustTheOldLogAsBeforeTheSkip() {
       List<Key> keys = List.of(Signer.keyOf(old.seeds.getFirst()));
-      try (var logs = SlashingProtection.open(world.genesis.hash(), keys, old.log, old.mirror, true)) {
+      try (var logs =
+          SlashingProtection.open(world.genesis.hash(), keys, old.log, old.mirror, true)) {
         logs.trust(keys, formerBase + 10);
       } catch (SignerException e) {
         throw new IllegalStateException(e);
