@@ -12,6 +12,6 @@ A log is untrusted at a start if the chain has gone on without its term (S13.3).
 
 **Cost.** A start reads a header or two more for each key. Otherwise nothing while no block is given up. After a fall, a key that restarts before its next vote or admission finds a greater term in its mirror, and its log is untrusted until it is admitted. So is a node that must fetch one of its own earlier claims again.
 
-**What remains.** [A signer's term does not always fall](../open/signer-keeps-term-above-chain.md). And S13.3 cannot check [a term that `history trust` has made](../open/trusted-term-outlasts-skip.md).
+**What remains.** [A signer's term does not always fall](../open/skip-leaves-term-above-chain.md#signer-keeps-term-above-chain). And S13.3 cannot check [a term that `history trust` has made](../open/skip-leaves-term-above-chain.md#trusted-term-outlasts-skip).
 
 **Tests.** `SkipStoriesTest`, which without the fix has a second seal or vote in 4 of 4 tellings; the vectors of S13.4; `MirrorTest` and `PairSignerTest`. The tester's case passes on both clients.
