@@ -43,6 +43,9 @@ type Host = Pick<Core, "on" | "prependListener" | "pool" | "chain" | "store" | "
   accepted: EventEmitter<KeptEvents> & { table: Table };
 };
 
+/** How long a request has lain in a long queue, and how many more of its address's still do. */
+export type Delay = { readonly millis: number; readonly others: number };
+
 export class Door {
   private readonly paces: Paces;
   private readonly tightBlocks: TightBlocks;
@@ -72,10 +75,10 @@ export class Door {
     });
   }
 
-  /** Gives how long to wait, if it is refused. Its request has lain in a long queue for `queuedMillis`. */
-  refusal(transaction: Transaction, address: string, queuedMillis = 0): number | undefined {
+  /** Gives how long to wait, if it is refused. */
+  refusal(transaction: Transaction, address: string, delay?: Delay): number | undefined {
     this.closeLastRequest();
-    const ruling = this.rulingOn(transaction, address, queuedMillis);
+    const ruling = this.rulingOn(transaction, address, delay);
     if (ruling === "take" || this.isExempt(transaction)) return undefined;
     if (ruling === "ifLeading" && this.leads(transaction, address)) return undefined;
     return this.refuse(address);
@@ -119,8 +122,10 @@ export class Door {
 
   /** For the one that has just passed, if it was not kept before that address sent it. */
   noteTaken(kept: Kept, transaction: Transaction, address: string): void {
-    const places = this.node.pool.placesOf(kept.hash, transaction);
-    const source = { address, places, since: this.node.told.head.number };
+    const { pool, told } = this.node;
+    // One behind a gap has no age, or the refusal that made the gap would cause the next.
+    const since = pool.status(kept.hash) === "future" ? Infinity : told.head.number;
+    const source = { address, places: pool.placesOf(kept.hash, transaction), since };
     const queue = this.waiting.get(address) ?? new Queue();
     queue.count(source, 1);
     this.waiting.set(address, queue);
@@ -134,16 +139,13 @@ export class Door {
   }
 
   /** The guide's five lines. */
-  private rulingOn(transaction: Transaction, address: string, queuedMillis: number) {
-    const { consensus, told } = this.node;
-    const { T, U } = consensus.slots;
+  private rulingOn(transaction: Transaction, address: string, delay?: Delay) {
+    const { told } = this.node;
     const isBacklogLong = this.isBacklogLong();
     if (isBacklogLong) this.longMillis = performance.now();
     if (this.isEraTooShort(transaction)) return "refuse";
     const own = this.queueUnlessLight(address);
-    // This node's own intake is then the limit, and no backlog would show it.
-    const isLate = own && queuedMillis > (this.isCrowded ? T / 4 : U);
-    if (isLate && !this.hasTimeForLate()) return "refuse";
+    if (delay && this.isLate(delay, !own) && !this.hasTimeForLate()) return "refuse";
     if (this.areExpiringLong) return "ifLeading";
     if (!isBacklogLong || !own) return "take";
     return this.isOwnLong(address, own.places, own.ageInBlocks(told.head.number))
@@ -231,6 +233,15 @@ export class Door {
     const era = neededBlocks > 0 && chain.eraOf(transaction);
     if (!era || told.head.number < era.phase) return false;
     return era.period - 1 - ((told.head.number - era.phase) % era.period) < neededBlocks;
+  }
+
+  /**
+   * This node's own intake is then the limit, and no backlog would show it. Requests count as waiting,
+   * or an address whose payments have all expired in that queue would stay light, and keep it long.
+   */
+  private isLate({ millis, others }: Delay, isLight: boolean): boolean {
+    const { T, U } = this.node.consensus.slots;
+    return (!isLight || others >= SHORT_RUN) && millis > (this.isCrowded ? T / 4 : U);
   }
 
   /** Where refusing is too slow to drain the queue, all requests are late, and none would pass. */
