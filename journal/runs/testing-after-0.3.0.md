@@ -48,7 +48,7 @@ A key would resume only once a value of its own heartbeat had come back, and wou
 | Two testers, with up to 600 keys, sentries of 0.3.0 and signers | No key signed twice |
 | Not traced, on crowded cores | One restart of 600 keys had no finality for 90 s, and passed twice afterwards. One launch on the fast preset stalled at block 7. Twins behind signers, whose keys a quorum needed, fenced each other for good in 2 runs of 2, with no control |
 
-It needs 20,000 runs, those traces, the scenarios with restarts, whose deadlines its wait may break, and a second reader of its restated tests.
+It needs 20,000 runs, those traces, the scenarios with restarts, whose deadlines its wait may break, and a second reader of its restated tests. [A later page](signing-after-0.3.0.md) has some of those.
 
 ## Real processes, after the mends
 

@@ -14,4 +14,4 @@ A log is untrusted at a start if the chain has gone on without its term (S13.3).
 
 **What remains.** [A signer's term does not always fall](../open/skip-leaves-term-above-chain.md#signer-keeps-term-above-chain). And S13.3 cannot check [a term that `history trust` has made](../open/skip-leaves-term-above-chain.md#trusted-term-outlasts-skip).
 
-**Tests.** `SkipStoriesTest`, which without the fix has a second seal or vote in 4 of 4 tellings; the vectors of S13.4; `MirrorTest` and `PairSignerTest`. The tester's case passes on both clients.
+**Tests.** `SkipStoriesTest`, which without the fix has a second seal or vote in 4 of 4 tellings; the vectors of S13.4; `MirrorTest` and `PairSignerTest`. The testers' cases pass on both clients, and [20,000 simulated runs](../../runs/signing-after-0.3.0.md) followed.
