@@ -79,3 +79,6 @@ So the mends cost nothing that these runs can show, but perhaps around the crash
 A Kestrel took 0.88 cores at 1,000 a second already, so most of its cost is not for payments.
 
 Two judges at once ran out of 32 GB, and one was run again. The runs took 42 core-hours.
+
+**The second question.** Ordo now checks signatures in batches, a member that is behind stops pooling, votes come from timely peers, and hubs keep their children. 54 validators carried 4,000 a second before that, so only 600 can show whether it lifts their ceiling.
+Do they carry 4,000, and does a round stay under a slot? `limits.toml` runs once with today's nodes, and once with those of `4ade88f4` on the same hosts.
