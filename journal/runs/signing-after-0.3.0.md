@@ -12,7 +12,7 @@ Most batches had both changes. None ran the falling term alone.
 | That, and the first version of the falling term | 920002, 920003 | 9,754, stopped early | The same | 3 late returns, 2 lags |
 | Both, as they are | 921001, with `--pairs` | 2,000 | None | 8 late alarms, 3 of pace, 1 of payments, 1 halt |
 | The same | 921002, with `key-changes` | 3,000 | None | None |
-| The same | 921003 to 921006 | 15,000 | SECONDS | OTHERS |
+| The same | 921003 to 921006 | 15,000 | 2, by twins out of earshot ([`twin-heard-too-late`](../bugs/open/twins-out-of-earshot.md)). Not replayed | 3 late returns, 2 lags |
 
 No term fell in any run. The random faults give up no block, so only `SkipStoriesTest` makes one fall.
 

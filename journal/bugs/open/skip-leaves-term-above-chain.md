@@ -7,7 +7,7 @@ The term of a key that a single node has admitted [now falls](../fixed/skip-leav
 **Found by** a tester of that fix.
 
 **How it showed.** An operator ran `history trust` on a log that lacked nothing. Every chain then went back, and the machine stayed down while a standby took its key on the new chain.
-It passed that claim without catching up, and was restarted in a split. Both processes signed, in 3 runs of 4, on both clients. By reading, a term that has fallen once, or trust on a long fork that loses, can do the same.
+It passed that claim without catching up, and was restarted in a split. Both processes signed, in 3 runs of 4, on both clients. They did so without that fix too. By reading, a term that has fallen once, or trust on a long fork that loses, can do the same.
 
 **Cause.** Such a term is no claim, so no block counts it, and S13.3 cannot tell whether the chain lacks it. It lasts until the key is next admitted.
 
