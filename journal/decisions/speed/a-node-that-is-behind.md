@@ -37,8 +37,8 @@ One measure, a block's wait, now decides whether a node gives way, is behind, or
 
 In the two runs that missed none, it pooled all or nearly all of the time.
 
-- The old node was overdue for most of such a run, and so had stopped pooling too.
-- A Kestrel's pool is mostly work that an import would do anyway. Without it, `admit` and `pool-check` fell by 0.49 of the slow host's cores, and `ahead` and `import` rose by 0.48.
+- The old node fetched three quarters of the payments with their blocks, so being overdue had mostly stopped its pooling too.
+- A Kestrel's pool is mostly work that an import would do anyway. Without it, `admit` and `pool-check` fell by about half of one of the slow host's cores, and `ahead` and `import` rose by nearly as much.
 - **What stands in the way is votes.** While it shed at `--slowdown 2.5`, `consensus`, `verify` and `network` took 0.9 of its 2.45 cores. The emulated peers go on wanting votes from a node that is short of time, where real ones now leave it, so the benchmark does not show that relief.
 
 The rule is mainly for Ordo, whose gossip shares a thread with its imports.
