@@ -91,3 +91,14 @@ The two commits took turns on an otherwise idle VM of 32 AMD EPYC cores, with fo
 | Seconds that the cores waited for the host | 0.6, 184, 66 | 3.9, 67, 21 |
 
 In the quietest pair `admit` rose from 0.167 cores to 0.197, and `rpc` from 1.27 to 1.45. Neither benchmark has a stall, in which heartbeats are many, or copies to adopt.
+
+## Below what importing needs
+
+We ran three Kestrel validators on one core between them, beside three quick ones of which one was `4ade88f4`, at 1,500 payments a second. The starved ones took 30 more a second from their own clients. **Shedding does not save such a node, and both runs failed.**
+
+| The starved ones, one run each | `4ade88f4` | With the rule |
+|---|---|---|
+| Slot start until the last had imported, median, s | 57 | 38 |
+| Their clients' payments that expired; that the lab counted as lost | 1,180; 27 | 871; 113 |
+
+With the rule, the quick nodes' clients had a p99 of 0.98 s, and none was refused. The starved nodes went on accepting some payments while their heads were older than an era. We did not trace those further.

@@ -3,6 +3,7 @@ package lab.judge;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,7 +32,8 @@ final class Rounds {
   private record Quorum(long atMillis, long number) {}
 
   /**
-   * @param readyMillis when two thirds had imported the first block that the last round left out
+   * @param readyMillis when two thirds of the keys had imported the first block that the last round
+   *     left out
    */
   private record Round(
       Position position, long startMillis, long readyMillis, long endMillis, long blocks) {
@@ -115,7 +117,11 @@ final class Rounds {
 
   private static long importedMillis(Timeline block) {
     double[] seconds =
-        block.sightings().stream().mapToDouble(Sighting::imported).sorted().toArray();
+        block.sightings().stream()
+            .flatMap(each -> Collections.nCopies(each.node().secrets().size(), each).stream())
+            .mapToDouble(Sighting::imported)
+            .sorted()
+            .toArray();
     return Math.round((double) block.slotMillis() + 1e3 * Spread.rank(seconds, 2.0 / 3));
   }
 
