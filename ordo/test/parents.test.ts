@@ -8,6 +8,7 @@ import { ZERO_HASH } from "../src/core/codec/block.js";
 import { PREVOTE } from "../src/core/codec/votes.js";
 import { ValidatorSet } from "../src/core/consensus/set.js";
 import { Slots } from "../src/core/consensus/slots.js";
+import { BusyChain } from "../src/network/busy.js";
 import { toBitmap } from "../src/network/members.js";
 import { Peer } from "../src/network/peer.js";
 import { Samples } from "../src/network/samples.js";
@@ -57,7 +58,8 @@ function start(context: TestContext, ...sayings: object[]) {
   const scout = context.mock.fn((_: { address: string }[]) => undefined);
   const peers = Object.assign(new EventEmitter(), { connected: new Set(all), isFed: false, scout });
   const trees = new Trees(node, peers as never, () => clock.timer);
-  const samples = new Samples(node, peers as never, trees.parents, () => clock.timer);
+  const chain = new BusyChain(node, () => clock.timer);
+  const samples = new Samples(node, peers as never, trees.parents, chain, () => clock.timer);
   const ballot = () => ({
     ...consensus.position,
     kind: PREVOTE,
@@ -93,6 +95,13 @@ test("it takes near hubs that have proved keys, before roots", (context) => {
   all[1].isMember = false;
   pass(T);
   assert.deepEqual(shares(), [0, 0, 0, 2, 1]);
+});
+
+test("hubs that are short of time are the last to be parents", (context) => {
+  const { all, pass } = start(context, ...Array<object>(12).fill(HUB));
+  for (const peer of all.slice(2)) peer.wants.leastPriority = 2n ** 62n;
+  pass(T);
+  assert.ok(all[0].given > 0 && all[1].given > 0);
 });
 
 test("no two witnesses have proved the same key", (context) => {
