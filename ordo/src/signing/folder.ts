@@ -3,12 +3,13 @@
 import { ClassicLevel } from "classic-level";
 import { join } from "node:path";
 import { openEmpty } from "../chain/recovery.js";
-import type { Hash, Key } from "../core/codec/block.js";
+import type { Challenge, Hash, Key } from "../core/codec/block.js";
 import { ensurePlainFile, ifIntact, isPresent, makeFolder, readIfPresent } from "../disk.js";
 import { exportFile, readText, replaceFile, withChecksum } from "../disk.js";
 import { migrateMirror } from "../migrate.js";
 import { report } from "../report.js";
 import { Bundle, bundled } from "./bundle.js";
+import { compareClaims } from "../core/signing/claim.js";
 import { SigningLog, type LogJson } from "../core/signing/log.js";
 import { movesIn, type Moves } from "./moves.js";
 import { Mirrors, type FolderOptions, type Mirror } from "./mirrors.js";
@@ -42,7 +43,10 @@ function doubtOf(log: SigningLog, mirror: Mirror | undefined): string | undefine
   if (!mirror) return "is missing or damaged";
   if (!mirror.log.trusted) return "is untrusted, or lacks a part";
   if (log.conflictWith(mirror.log)) return "has another vote in the place of one of its own";
-  if (log.exceedsTerm(mirror.log.term)) return "shows an admission that the log does not";
+  // A later admission has a lesser term, if the log's was given up (S13.4).
+  const hasOtherTerm = compareClaims(mirror.log.term, log.term) !== 0;
+  if (log.exceedsTerm(mirror.log.term) || (hasOtherTerm && mirror.log.isFurtherThan(log)))
+    return "shows an admission that the log does not";
   const isOld = log.lacksSignedOf(mirror.log);
   const hasOthersClaim = mirror.log.claims.some((it) => log.exceedsTerm(it) && !log.knows(it));
   if (isOld && hasOthersClaim) return "has a claim and signatures that the log lacks";
@@ -72,6 +76,7 @@ export class SigningFolder {
   /** As of the last save: the keys that were trusted and not retired, and all terms and claims. */
   private keysAtWork = new Set<Key>();
   private claims = "";
+  private terms: Challenge[] = [];
 
   private constructor(
     private readonly options: FolderOptions,
@@ -166,7 +171,11 @@ export class SigningFolder {
   /** S1 */
   async save(): Promise<void> {
     const isTrustSaved = this.own.every((log) => isAtWork(log) === this.keysAtWork.has(log.key));
-    if (this.hasBundles && isTrustSaved && (await this.updateBundles())) return;
+    // Of the file's term and the bundle's, an opening takes the greatest (S13.4).
+    const hasTermFallen = this.own.some(
+      ({ term }, index) => term !== this.terms[index] && compareClaims(term, this.terms[index]) < 0,
+    );
+    if (this.hasBundles && isTrustSaved && !hasTermFallen && (await this.updateBundles())) return;
     this.hasBundles = true;
     const [contents, wereAtWork] = [bundled(this.own), this.keysAtWork];
     const copies = await this.saveLogs();
@@ -186,6 +195,7 @@ export class SigningFolder {
   private noteClaims(): boolean {
     const earlier = this.claims;
     this.claims = this.own.map(({ term, claims }) => [term, claims]).join();
+    this.terms = this.own.map(({ term }) => term);
     return this.claims !== earlier;
   }
 

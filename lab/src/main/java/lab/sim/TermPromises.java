@@ -76,6 +76,11 @@ final class TermPromises {
     return admittedMillis >= millis;
   }
 
+  /** S12: an admission in a block that is given up replaces nobody. */
+  void giveUpAbove(long number) {
+    greatest.values().removeIf(tenancy -> tenancy.finalized > number);
+  }
+
   /** One holder now has a copy of the other's log, and so its term. */
   void noteCopied(Key key) {
     copied.add(key);
@@ -121,6 +126,12 @@ final class TermPromises {
     for (SigningRequest order : orders) {
       switch (order) {
         case SigningRequest.BeginTerm(Key key, Claim term) -> admitted(node, node, key, term);
+        case SigningRequest.LowerTerm _ ->
+            Promises.require(
+                world.hasGivenUp,
+                "a term falls only if its block was given up",
+                node.machine,
+                order);
         case SigningRequest.Cast(Key key, Ballot ballot) -> voted(node, node, key, ballot);
         case SigningRequest.Seal(Key key, UnsealedHeader header, _) ->
             sealed(node, node, key, header);

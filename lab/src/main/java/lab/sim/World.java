@@ -48,6 +48,8 @@ final class World {
   /** From then on no fault strikes, and wires and disks are as quick as the spec assumes. */
   boolean isHealed;
 
+  boolean hasGivenUp;
+
   long digest;
 
   /** The keys and machines that have used the operator's word that the network is new (S2). */
@@ -216,6 +218,14 @@ final class World {
       isFirst &= launchedBy.computeIfAbsent(Signer.keyOf(seed), _ -> holder).equals(holder);
     }
     return isFirst && promises.chain().size() == 1;
+  }
+
+  /** S12: the operators skip, and give up the final blocks above that number. */
+  void giveUpAbove(long number) {
+    hasGivenUp = true;
+    promises.giveUpAbove(number);
+    termPromises.giveUpAbove(number);
+    passPromises.giveUpAbove(number);
   }
 
   void start(Machine machine) {

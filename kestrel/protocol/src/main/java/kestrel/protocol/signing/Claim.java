@@ -32,6 +32,9 @@ public record Claim(long base, long run, long tag) implements Encodable {
   private static final int WINDOW_UNITS = 64;
   private static final long SIX_BYTES = (1L << 48) - 1;
 
+  /** No chain is so long. A conformance script gives this term to a key that is to draw nothing. */
+  public static final Claim GREATEST = aboveAllIn(1L << 32);
+
   /** Any challenge can be read so. Only a {@link ClaimSecret} can tell whether it is a claim. */
   public static Claim of(Challenge value) {
     long base = Integer.toUnsignedLong(Integer.reverseBytes((int) (value.high() >>> 32)));
@@ -67,6 +70,11 @@ public record Claim(long base, long run, long tag) implements Encodable {
   public Challenge toChallenge() {
     return new Challenge(
         (long) Integer.reverseBytes((int) base) << 32 | run >>> 16, run << 48 | tag);
+  }
+
+  /** Whether, as a term, it is a process's claim, and not zeros or one above all (S10, S13.4). */
+  public boolean isOfAProcess() {
+    return run != 0 && run != SIX_BYTES;
   }
 
   public boolean isGreaterThan(Claim other) {
