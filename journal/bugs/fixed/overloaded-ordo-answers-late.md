@@ -27,7 +27,10 @@ Half of that scenario (four nodes, 500 a second) ran on three cores of a crowded
 | Its queue was empty | Never | After 25 s |
 | A refusal's p99, from 25 to 45 s after | | 0.6 s |
 
-Both runs count as lost what was sent to the paused node, since the lab signs nothing again.
+Both runs count as lost what was sent to the paused node, since the lab signs nothing again. The history checker found nothing else in the mended run, and did not judge the other.
+
+At `9434bf5b3` that half ran for 250 s with its crashes, and no pause. All 58,316 accepted payments were finalized, and 58,026 were refused. Ordo's refusals had a p99 of at most 1.9 s in each 20 s.
+**It still failed, by one payment.** That was sent to a node 0.1 s after the node was killed, and was then refused as busy until its era had ended. So the scenario can count as lost what no node accepted, whenever a crash takes an answer.
 
 **It does not save a node that has under a tenth of a core.** The whole scenario on those three cores left Ordo's thread 8%. RPC's part of that rose from about a sixth to a third, but it still refused fewer than came, and both builds lost about 10,600. That is [`refusals-fill-ordo`](../open/refusals-fill-ordo.md).
 

@@ -31,9 +31,11 @@ A lone node with 150 keys was killed and started nine times, by the three builds
 | Claims by their digits | 1,292 | 1,231 | 1,634 |
 | And one listing | 965 | 1,023 | 1,655 |
 
+The first run was repeated once at `9434bf5b3`, with all of these and the batches, and with no profiler. Its keys voted after 9.3 s: 3.4 until its ports were open, 3.7 to catch up, and 2.0 of waits. The two runs cannot be compared closely.
+
 ## What is left
 
 With one key those are nothing, and a start takes 0.6 to 0.7 s of the thread. Most of that is Node loading some 200 modules. Node 20 keeps no compiled code between runs, and a bundler would be a new tool for perhaps 0.3 s, so we left it.
 The rest of a return is importing what was missed, and the waits of S6.2 and S8, which are rules of signing.
 
-Catching up with a copy of `excess/restart.toml` at its full rate, and `comeback.toml`, were not run with Ordo.
+`excess/restart.toml` at its own rate, and `comeback.toml`, were not run with Ordo.
