@@ -10,4 +10,6 @@
 
 **Tests.** `OverloadTest.aRisingPriceLetsNothingStarve` with 24 nodes, which was expected to fail before, and `WaitLimitTest.whatOutranksTheExpiringHasAQuarterOfABlockWhicheverNodesTookIt`.
 
+The first case ran twice more, with both clients on two crowded cores, and **was void both times.** With 20 nodes too few blocks were full. With 24, and blocks of 32, it ran out of time after about 85 blocks of load. By then 2,803 were accepted, 1,109 were refused, and none had expired.
+
 **Cost.** While payments are near to expiring, one that does not outrank them is refused unless it tips. The decision has the rest.

@@ -36,6 +36,16 @@ A script played the queues in steps of 20 or 100 ms: three kinds of call, 150 ms
 So the share needed [the tight blocks](../../bugs/fixed/straggler-closes-every-door.md) beside it. A run of lost slots still causes refusals below capacity, since the backlog then passes its bound.
 The last column counts a backlog's age only up to the time that its places need. It was not built: it lets the lower kinds of call wait for up to `LATE` in any overload.
 
+## Real nodes
+
+These had three or four Kestrels and the lab on two cores of a crowded machine. Blocks held 240, a tenth of the fast preset's, and the loads were scaled alike.
+
+| Run | Result |
+|---|---|
+| Two thirds of capacity, through two nodes, with half of the wallets retrying | Passed. None of the 15,935 at the full rate was refused, and 0.13% of all were, while the nodes were cold |
+| The same through three, with a quicker ramp | Cut off before its verdict. Waits rose to 23 s while the nodes were cold, and were back near 1 s at the full rate |
+| `excess/comeback`, at half of capacity | Passed. All was normal within 23 to 33 s of the pause's end. It was not run on the earlier rule |
+
 ## What we got wrong first
 
 A payment with no era ranks below a flood at today's price, so it never led, though blocks had space for it. `quotes.test.ts` failed for that. Such payments now have a sixteenth of a block between them.
