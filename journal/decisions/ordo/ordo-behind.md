@@ -74,6 +74,31 @@ Each was added to the last row, and none missed fewer than 50.
 A peer that wants only reports is the last choice as a source of votes, and as a parent. A vote counts for its sender by how early in the round it came, so a fed node learns from its peers' own prevotes which are quick. A parent that is dropped starts from nothing.
 **This is not measured.** The emulated peers are never laden, and we had no network large enough to form trees.
 
+## On real nodes
+
+These are **local figures,** one run each, with every node and the lab on six cores of a crowded machine whose load changed between runs. The preset is fast, and some Ordos were paused for most of every few milliseconds, for 45 s.
+The newer build also has the batches and the new door, so neither pair isolates this page's changes.
+
+**Within capacity.** A Kestrel, two Ordos of which one is of 0.3.0, a wallet's node, and an Ordo with a quarter of the keys that is made 8 times slower. Blocks hold up to 400, and 560 are sent a second, 10 of them to the slow node.
+
+| The slow node | p99 and slowest while slowed, s | In arrears | Lost |
+|---|---|---|---|
+| 0.3.0 | 4.6; 12.0 | For 34 s | None |
+| New | 1.5; 5.3 | Never | None |
+
+It gave up its pool 2 s after it was slowed, tried it again twice for 2 s, and had it back 19 s after the slowness ended. Both records passed the checker.
+
+**Past capacity.** Two Kestrels, an Ordo, a wallet's node, and two Ordos with 42% of the keys that are made 3 times slower. 1,600 are sent a second, 100 of them to the slow nodes. **All three runs failed** the check that every payment is finalized, and no other.
+
+| The Ordos | Finalized, of about 152,700 | Called invalid | Never ended |
+|---|---|---|---|
+| The first design, with no batches, while other work took much of the cores | 80,229 | 31,758 | 40,733 |
+| 0.3.0 | 124,888 | 9,721 | 18,124 |
+| `068df7150` | 152,715 | 3 | 1 |
+
+Only the last four were traced. The slow nodes refused each as busy for 10 to 25 s, and took 4 to 6 s over most answers. One was never accepted. Two were accepted 24 s after they were first sent, which is about the end of their era, and were called invalid within a second. The fourth was accepted behind one of those.
+A door refuses so short an era only while it finds the backlog long, and a node with no pool sees little of the backlog. We did not test whether that made the difference.
+
 ## What it costs
 
 - A member that has no pool does not know of payments that other nodes have accepted. Its next nonce counts them only if a peer keeps a copy (R5.8), and its door sees only its own clients' queue.
