@@ -6,6 +6,7 @@
 
 **Fix.** An answer is judged by what it took beyond the least ping on that connection, up to 2 s. The last three pings would not do, since they wait in the same queue as the bodies. A node that rests now pings a new peer too, once.
 
-**Test.** `NearPeersTest.aFarPeerIsNotTakenForAFullLink` fetches 60 bodies in at most six round trips. The tester's case was not run again on real processes.
+**The fix is not shown to work.** The cause was found by reading. `NearPeersTest.aFarPeerIsNotTakenForAFullLink` fetches 60 bodies in at most six round trips, but it passes with the allowance set to 0 too, so it must be replaced.
+Our guess is that its node counts as loaded, which doubles its timeouts. The tester's case was not run again.
 
 **Cost.** A peer that answers every ping late can have its own slow answers count as quick. Others' slow answers still halve the window. A peer of 0.2.0 takes no pings, and is judged as before.

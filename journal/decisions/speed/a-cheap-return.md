@@ -45,6 +45,22 @@ The second row's first node had two patterns as well, so we have not parted thos
 
 On a machine of its own, with four networks of `excess/restart.toml` filling its cores and four restarts each, that wrong guess gave 7.8 to 9.7 s, and no optimizing compiler 6.2 to 9.0. The old flags' figures were lost with the runs that timed out.
 
+## A running node gains too
+
+On the full preset, [validators took up to 28% more CPU than 0.2.0](../../runs/beside-7cca5b06.md). Here three Kestrels of 12 keys shared two cores, beside three others with 564 keys, at 300 payments a second. It is one run, and each node had a start cache.
+
+| Cores | From 30 to 102 s | To 132 s | To 198 s |
+|---|---|---|---|
+| 0.2.0 | 0.258 | 0.267 | 0.232 |
+| Today's code, with the JIT's flags of 0.3.0 | 0.232 | 0.214 | 0.186 |
+| **Today's code and flags** | **0.169** | **0.140** | **0.116** |
+
+So the flags alone save 27 to 38% of a young node at that rate, which is more than the rise. But the rise itself did not show among six nodes, and threads were not recorded, so **it is not traced.**
+The patterns are new since 0.2.0. The lanes' warming may also fall in that window: it comes after about 40,000 signatures in batches, and the rise is only 1.3 s of CPU.
+
+That run failed the checker, by our mistake. Its chain had the program of 0.2.0, whose batches hold 16 calls, and the load had payouts of up to 128. So 115 payments were refused as malformed, and 2,014 never came to be next in line.
+We did not measure the new flags at a node's peak rate.
+
 ## Less work
 
 | Change | Before, ms | After |
