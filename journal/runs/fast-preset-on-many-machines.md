@@ -82,3 +82,5 @@ Two judges at once ran out of 32 GB, and one was run again. The runs took 42 cor
 
 **The second question.** Ordo now checks signatures in batches, a member that is behind stops pooling, votes come from timely peers, and hubs keep their children. 54 validators carried 4,000 a second before that, so only 600 can show whether it lifts their ceiling.
 Do they carry 4,000, and does a round stay under a slot? `limits.toml` runs once with today's nodes, and once with those of `4ade88f4` on the same hosts.
+
+**They nearly do, and so did `4ade88f4` on these hosts:** 3,882 and 4,026 a second, with p99s of 2.9 and 2.7 s. Only the new build came through the burst. [Where the time went](where-the-time-goes.md#batches-and-members-that-give-up-pooling-2e48de4d0-beside-4ade88f4-seed-8502).

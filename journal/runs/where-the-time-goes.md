@@ -338,7 +338,7 @@ At 4,000 they used 1.23 and 1.79, and waited for 1.75 and 1.85. The busiest node
 **The checker found three violations, all on one host,** which lost 64% of its cores and gave its three validators 1.7. Its two Ordos took 1 to 2 ms to import a payment, which is slower than the chain. Neither was ever heard to vote, and one finalized nothing for 69 s around its restart.
 That is [`starved-node-falls-behind`](../bugs/open/starved-node-falls-behind.md). Nothing was lost, and every check of safety held.
 
-### What stands in the way
+### What stood in the way of that release
 
 | Gap | Measured | Limit | What might close it |
 |---|---|---|---|
@@ -346,6 +346,88 @@ That is [`starved-node-falls-behind`](../bugs/open/starved-node-falls-behind.md)
 | From two thirds importing until their prevotes are heard, at 4,000 | 620 ms, against 170 at 2,000 | About 70 | Not traced. A round that begins late may be most of it |
 | With 30% down | Votes take 1.04 s at the median, against 0.36 | | A quorum then needs 401 of 420, so it waits for nodes on nearly the slowest hosts. No change to the network mends that |
 | The wait for a block, p99 at 2,000 | 0.78 s | 0.49 | Shorter slots, which need the first row |
+
+## Batches, and members that give up pooling: `2e48de4d0` beside `4ade88f4`, seed 8502
+
+Both builds ran on one set of hosts, the new one first, under the same lab. Its payments now have eras and payouts, and a thousand a second waited for receipts.
+
+**Up to 4,000 a second, this run shows no gain in the wait.** Ordo took 18% less CPU there, and the tail of its imports and votes was shorter. But the median and the p99 were a little worse, while more hosts were slow: 90 against 55 at 2,000, and 80 against 59 at 4,000.
+Of the wallets' twelve hosts, 8 and 10 were slow, against 3 and 6. One run of each cannot part that from the changes. `4ade88f4` carried 4,000 here, so its 2,607 of the run before was owed to the hosts.
+
+| Offered a second | 1,000 | 2,000 | 4,000 | 4,000, with `4ade88f4` | Limit |
+|---|---|---|---|---|---|
+| Finalized a second | 1,001 | 1,999 | 3,882 | 4,026 | |
+| Refused at least once, % | 0.0 | 0.0 | 0.0 | 0.0 | |
+| **An accepted payment's wait, s** | 0.71; 1.26 | 0.79; 1.77 | 1.08; 2.90 | 1.01; 2.65 | 0.51; 0.80 |
+| Of that, until its block is begun | 0.31; 0.77 | 0.32; 0.78 | 0.40; 1.91 | 0.35; 1.80 | 0.24; 0.49 |
+| Building | 0.02; 0.06 | 0.03; 0.13 | 0.06; 0.27 | 0.03; 0.21 | 0.005 |
+| Reaching the wallet's node | 0.08; 0.19 | 0.10; 0.34 | 0.14; 0.45 | 0.13; 0.35 | 0.04; 0.10 |
+| Importing there | 0.01; 0.12 | 0.02; 0.29 | 0.04; 0.41 | 0.03; 0.27 | 0.005 |
+| Waiting there for votes | 0.27; 0.42 | 0.30; 0.64 | 0.41; 0.70 | 0.43; 0.77 | 0.21 |
+| Slots with a finalized block | 49 of 50 | 82 of 82 | 66 of 70 | 68 of 70 | |
+| Built by a Kestrel, ms (blocks) | 5; 153 (18) | 8; 128 (32) | 31; 362 (39) | 16; 359 (51) | 5 |
+| Built by an Ordo | 22; 42 (31) | 39; 191 (50) | 99; 301 (27) | 92; 284 (17) | 5 |
+| A Kestrel's import | 9; 80 | 15; 117 | 34; 232 | 37; 233 | |
+| An Ordo's import | 21; 168 | 38; 359 | 96; 4,217 | 104; 5,372 | |
+| **Received** by half | 102; 286 | 132; 287 | 207; 488 | 192; 683 | 45; 75 |
+| By 90% | 147; 346 | 175; 360 | 270; 543 | 263; 737 | 105 |
+| By the last | 394; 1,188 | 462; 1,491 | 756; 2,166 | 1,396; 4,802 | 105 |
+| **Imported** by half | 121; 308 | 167; 323 | 283; 554 | 274; 778 | 50; 80 |
+| By 90% | 177; 376 | 234; 405 | 465; 1,009 | 716; 1,168 | 110 |
+| By the last | 771; 5,148 | 1,010; 3,915 | 12,346; 22,590 | 9,004; 9,611 | 110 |
+| **Prevote heard** from half | 234; 424 | 288; 460 | 450; 768 | 440; 939 | |
+| From 90% | 372; 591 | 454; 614 | 771; 1,421 | 1,245; 2,346 | |
+| From the last | 1,952; 6,438 | 3,096; 12,200 | 117,930; never | 70,815; 115,131 | |
+| **Precommit heard** from half | 360; 575 | 422; 613 | 616; 982 | 614; 1,149 | |
+| From 90% | 463; 672 | 538; 748 | 865; 1,528 | 1,716; 4,809 | |
+| From the last | 2,416; 6,438 | 5,083; 12,847 | 121,443; never | 96,658; 115,874 | |
+| **Finalized** by half | 385; 589 | 442; 636 | 643; 1,010 | 659; 1,187 | 255; 285 |
+| By 90% | 422; 634 | 484; 697 | 755; 1,244 | 918; 1,352 | 315 |
+| By the last | 1,010; 5,591 | 1,256; 6,011 | 14,855; 24,845 | 10,372; 13,006 | 315 |
+| A round's length | 397; 868 | 397; 594 | 401; 780 | 397; 962 | 400 |
+| A block waits for its round | 0; 80 | 0; 72 | 0; 106 | 0; 166 | 0 |
+| A round's voting | 238; 303 | 258; 301 | 312; 420 | 317; 440 | |
+| A Kestrel's cores: running; waiting for one | 0.84; 0.39 | 0.96; 0.65 | 1.23; 1.27 | 1.17; 1.46 | |
+| An Ordo's | 0.73; 0.25 | 0.97; 0.47 | 1.44; 0.97 | 1.76; 1.53 | |
+| Slow hosts, of 213 | 63 | 90 | 80 | 59 | |
+
+At 1,000 and 2,000 a second, `4ade88f4` gave 0.69; 1.45 and 0.73; 1.27 s.
+
+**Past the limit the new build held, and the old did not.**
+
+| | `2e48de4d0` | `4ade88f4` |
+|---|---|---|
+| In the burst of 8,000: finalized a second; refused | 4,673; 30% | 2,674; 38% |
+| At 2,000 again, 8 to 18 s later: p99; refused | 1.24 s; none | 7.82 s; 44% |
+| Around the crash: median; p99; refused | 1.16; 5.03 s; 5.8% | 17; 42 s; 82% |
+| Nodes that exited by themselves | None | 84 Ordos, from the burst on |
+| The history checker | **Failed:** two violations | **Failed,** and void |
+
+The three of those logs that we read end in one `TypeError`, so most of that difference is probably the mend of Ordo's exit under load, and not speed. With 84 gone, the crash of 180 more left the old build no quorum. Neither run lost a payment.
+
+**What the machines did,** at 4,000 a second. Until 90% had finalized, at 755 ms, a median validator waited about 60 ms for the author, 145 for the block to reach it, and 360 for votes. It executed for 34 ms if it was a Kestrel, and 96 if an Ordo.
+The median host gave 44% of its cores to programs and 15% to the kernel, waited on its disk for 1%, lost 5%, and idled for 31%. A Kestrel sent 30 Mbit/s, and the busiest 131. 208 Ordos gave up pooling at some time.
+
+**Why the last were last.** Of the last tenth to import at 4,000, 94% were Ordos and 93% were on slow hosts. For 90% the import itself was slow. The slowest 1% of payments waited 2.35 s for a block, and were otherwise like the rest.
+
+**Rounds kept within a slot,** with either build: their voting took 312 ms at the median and 420 at the p99, and 1% of blocks waited 106 ms for a round. Only in the burst did blocks queue for rounds, for 84 ms at the median.
+
+**The two violations** were restarted validators that finalized nothing within their deadline.
+
+- An Ordo on a slow host came back 61 blocks behind, and took 39 s to catch up. That is [`starved-node-falls-behind`](../bugs/open/starved-node-falls-behind.md).
+- One import of a Kestrel's took 8 s, and the next 34, with no thread at work. The two Ordos on its host stopped importing at the same moment. On one more host all three nodes stopped so, and its Kestrel said that a disk hung.
+  So we take it for those hosts' disks. But both stalls ended just as the run stopped the nodes, which we cannot explain. We kept the reports, all logs, and the records of the two violations' hosts.
+
+### What stands in the way now
+
+| Gap, at 4,000 a second | Measured | Must | What might close it |
+|---|---|---|---|
+| Finalized a second | 3,882, with none refused | 3,900 | A block holds 2,400, so each lost slot takes two more to make up. Four of 70 were lost, and the window closed on a backlog |
+| The p99 | 2.90 s, of which 1.91 is the wait for a block | 1.6 | The same lost slots. Seals came after up to 362 ms, and Ordos built 27 of 66 blocks, against 17 of 68 before. "Not able" now needs half of the members ahead, where it needed a third, which may leave slots to mildly slow hosts. That is a guess |
+| The p99 around the crash | 5.03 s. Votes took 3.6 s at the p99 | 2.5 | A quorum needs 401 of 420, and so waits for Ordos on the slowest hosts, of which some were still in arrears from the burst: their imports' p99 was 8 s just before |
+| An Ordo's import | 96 ms at the median, and 4.2 s at the p99 | About 20 is the limit | One thread executes it, and a member that does not pool has rehearsed none of it |
+
+The two runs took 491 core-hours.
 
 ## The rehearsal, and what went wrong
 

@@ -1,3 +1,0 @@
-# `many-doors-expire-payments`
-
-This is [mended](../fixed/many-doors-expire-payments.md).
