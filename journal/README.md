@@ -30,7 +30,7 @@ Each area is a folder of [`decisions/`](decisions/), and the records of past run
 | The node | [The layout](decisions/node/layout.md), [parting `Consensus`](decisions/node/parting-consensus.md), [the loop and the pool](decisions/node/pool-and-loop.md), [stepping the real node](decisions/node/stepping-the-node.md), [refusing early](decisions/node/refusing-early.md), [steady under overload](decisions/node/steady-under-overload.md), [wallets that come back](decisions/node/wallets-that-come-back.md), [one measure at the door](decisions/node/one-measure-at-the-door.md), [one share for the network](decisions/node/one-share-for-the-network.md), [paying for needed votes](decisions/node/paying-for-needed-votes.md), [what a full pool keeps](decisions/node/fair-pool.md), [who waits after a lost slot](decisions/node/sharing-a-queue.md), [saving what was accepted](decisions/node/accepted-transactions.md), [keeping it until it is final](decisions/node/accepted-means-kept.md), [a share for each address](decisions/node/rpc-shares.md), [sync](decisions/node/sync-without-modes.md), [one fetcher](decisions/node/one-fetcher.md), [prices for peers](decisions/node/prices.md), [blocks in slots far ahead](decisions/node/far-slots.md), [joining](decisions/node/joining.md), [what a join trusts](decisions/node/what-a-join-trusts.md), [a chain that went back](decisions/node/chain-gone-back.md), [the state's layout](decisions/node/state-layout.md), [row files](decisions/node/row-files.md), [forgetting blocks](decisions/node/forgetting-blocks.md), [serving crowds](decisions/node/serving-crowds.md), [measuring it](decisions/node/measuring-the-real-node.md), [starting together](decisions/node/starting-together.md), [one record for each nonce](decisions/node/one-record-for-each-nonce.md), [features in the greeting](decisions/node/features-in-the-greeting.md), [the operator's listener](decisions/node/operator-listener.md), [stored formats](decisions/node/stored-formats.md) |
 | Speed | [The fast preset](decisions/speed/fast-preset.md), [a cheap return](decisions/speed/a-cheap-return.md), [routes](decisions/speed/routes.md), [near peers](decisions/speed/near-peers.md), [trees](decisions/speed/trees.md), [giving way](decisions/speed/giving-way.md), [what a payment costs](decisions/speed/cost-of-a-payment.md), [short queues](decisions/speed/short-queues.md), [a submission through RPC](decisions/speed/a-submission-through-rpc.md), [the cost of an event](decisions/speed/cost-of-an-event.md), [signatures in lanes](decisions/speed/signatures-in-lanes.md), [lanes that stay cold](decisions/speed/lanes-that-stay-cold.md), [submissions in groups](decisions/speed/submissions-in-groups.md), [each call once](decisions/speed/each-call-once.md), [rows as patches](decisions/speed/rows-as-patches.md), [updating rows in place](decisions/speed/updating-rows-in-place.md), [the syncs of a vote](decisions/speed/syncs-of-a-vote.md), [votes from few peers](decisions/speed/few-suppliers.md), [overlapping blocks](decisions/speed/overlapping-blocks.md), [a quicker start](decisions/speed/a-quicker-start.md), [early submissions](decisions/speed/early-submissions.md), [late rivals](decisions/speed/late-rivals.md), [a backlog on short slots](decisions/speed/backlog-on-short-slots.md), [the whole network](decisions/speed/whole-network.md), [Kestrel's two paths](decisions/speed/two-paths.md), [one record for each transaction](decisions/speed/one-record-for-each-transaction.md), [a lazy pool](decisions/speed/lazy-pool.md) |
 | Operators, exchanges and wallets | [Pinned peers](decisions/users/pinned-peers.md), [public RPC](decisions/users/public-rpc.md), [archives and snapshots](decisions/users/archives-and-snapshots.md), [the light client](decisions/users/light-client.md), [substitutes](decisions/users/substitutes.md), [programs in Rust](decisions/users/rust-programs.md), [receipts and feeds](decisions/users/receipts.md) |
-| Records | [Past changes](runs/past-changes.md), [past results](runs/past-results.md), [attacks](runs/past-attacks.md) and [floods](runs/past-floods.md), [the last check of 0.3.0](runs/last-check-of-0.3.0.md), [testing after it](runs/testing-after-0.3.0.md), [two changes to signing](runs/signing-after-0.3.0.md), [earlier checks](runs/earlier-checks.md), [of importing](runs/earlier-import-results.md), [of outages](runs/first-outages.md), [of 800 nodes](runs/eight-hundred-nodes.md), [of one member](runs/one-member-at-9325c9d4.md), [of the fast preset on many machines](runs/fast-preset-on-many-machines.md), [beside 0.2.0](runs/beside-7cca5b06.md), [where the time goes](runs/where-the-time-goes.md), [the known faults in detail](runs/known-faults.md) |
+| Records | [Past changes](runs/past-changes.md), [past results](runs/past-results.md), [attacks](runs/past-attacks.md) and [floods](runs/past-floods.md), [the last check of 0.3.0](runs/last-check-of-0.3.0.md), [testing after it](runs/testing-after-0.3.0.md), [two changes to signing](runs/signing-after-0.3.0.md), [earlier checks](runs/earlier-checks.md), [of importing](runs/earlier-import-results.md), [of outages](runs/first-outages.md), [of 800 nodes](runs/eight-hundred-nodes.md), [of one member](runs/one-member-at-9325c9d4.md), [of the fast preset on many machines](runs/fast-preset-on-many-machines.md), [beside 0.2.0](runs/beside-7cca5b06.md), [beside `4ade88f4`](runs/beside-4ade88f4.md), [where the time goes](runs/where-the-time-goes.md), [the known faults in detail](runs/known-faults.md) |
 | Testing, and what it found | [Differential runs](decisions/testing/differential-runs.md), [disagreements](decisions/testing/disagreements.md), [the simulator](decisions/testing/simulator.md), [its liars and excuses](decisions/testing/liars-in-the-simulator.md), [a bug in the JIT](decisions/testing/jit-bug.md), [scenarios](decisions/testing/fault-testing.md), [the history checker](decisions/testing/history-checker.md), [the model of stake](decisions/testing/modelling-stake.md), [the audit](decisions/testing/audit.md), [a cold reading](decisions/testing/cold-reading.md), [attacks](decisions/testing/attacks.md), [the same, four hops deep](decisions/testing/four-hops.md), [real syncs](decisions/testing/real-syncs.md), [past checks of the promises](runs/past-checks-of-the-promises.md), [mutation testing](decisions/testing/mutation-testing.md), [one pool of cores](decisions/testing/test-runner.md), [rolling upgrades](decisions/testing/rolling-upgrades.md), [benchmarks that run](decisions/testing/benchmarks-that-run.md), [restated tests](decisions/testing/restated-tests.md), [expected failures](decisions/testing/expected-failures.md), [testing `5d4a5efb`](runs/testing-at-5d4a5efb.md) |
 | Ordo | [Its language](decisions/ordo/ordo-language.md), [its node](decisions/ordo/ordo-node.md), [its database](decisions/ordo/ordo-leveldb.md), [its pages](decisions/ordo/ordo-pages.md), [its speed](decisions/ordo/ordo-speed.md), [among 600 voters](decisions/ordo/ordo-flat-profile.md), [rehearsing the pool](decisions/ordo/ordo-rehearsal.md), [less work for a payment](decisions/ordo/ordo-less-work.md), [signatures in batches](decisions/ordo/ordo-batches.md), [what is left of executing](decisions/ordo/ordo-executing.md), [what it does in series](decisions/ordo/ordo-in-series.md), [its intake](decisions/ordo/ordo-intake.md), [its return](decisions/ordo/ordo-return.md), [its structure](decisions/ordo/ordo-structure.md), [the cost of its votes](decisions/ordo/ordo-voting.md), [its units of time](decisions/ordo/ordo-units.md), [as a leaf](decisions/ordo/ordo-trees.md), [on a slow host](decisions/ordo/ordo-behind.md), [its pinned peers](decisions/ordo/ordo-pins.md), [on a slow link](decisions/ordo/ordo-slow-link.md), [its review](decisions/ordo/ordo-review.md), [its clocks](decisions/ordo/ordo-clocks.md), [its prices](decisions/ordo/ordo-prices.md), [under overload](decisions/ordo/ordo-overload.md), [its costliest blocks](decisions/ordo/ordo-costs.md), [checking programs](decisions/ordo/ordo-validity.md), [large ones](decisions/ordo/ordo-large-programs.md), [behind a signer](decisions/ordo/ordo-pairs.md), [generated bugs](decisions/ordo/ordo-mutants.md), [unproven claims](decisions/ordo/ordo-claims.md), [accepted transactions](decisions/ordo/ordo-accepted.md), [a hostile reading](decisions/ordo/ordo-hostile-reading.md), [its records](decisions/ordo/ordo-records.md), [its claims](decisions/ordo/ordo-terms.md) |
 

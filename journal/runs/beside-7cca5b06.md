@@ -1,6 +1,6 @@
 # Timed beside 7cca5b06
 
-The raw figures behind [docs/results](../../docs/results/fast.md), and the runs that they replaced. Each benchmark had a VM of 32 AMD EPYC cores to itself.
+The raw figures behind [docs/results](../../docs/results/network.md), and the runs that they replaced. [Later runs](beside-4ade88f4.md) replace those of `till.toml` and of one Ordo. Each benchmark had a VM of 32 AMD EPYC cores to itself.
 "Old" is 7cca5b06, version 0.2.0. "Host wait" is the seconds for which the VM's cores waited for the host's during one run.
 
 ## `till.toml`
@@ -89,6 +89,29 @@ The state had 42,118,674,709 bytes, and took 25 GiB of disk. A payment wrote 3,1
 - The slowest prevotes, in ms, with their places among the 1,740: 95 (270), 93 (502), 72 (1,479), 71 (725), 69 (2), 69 (149). So pruning, which starts near 515, did not show in them.
 - The lab's own thread paused for up to 77 ms, which counts against the node.
 - By thread, in µs a payment: admitting 60, the pool's checks 48, consensus 41, network 33, signatures 29, the fork-join pool 16, import 7.
+
+## One Ordo, at `d0e2cd2ae`
+
+It prevotes a block of 1,600 in 67 to 78 ms, where the target for 1,200 is 130, and misses none. Its main thread is within the target of half a core. Version 0.2.0 cannot keep up with this load.
+
+```text
+taskset -c 24-29 bin/lab bench member --client ordo --keys 10 --slot-millis 400 --cores 3 --seconds 30 --warm-up-seconds 30 --lead-seconds 10 --allow-late
+```
+
+| Times in ms, one for each run | `d0e2cd2ae` | 0.2.0 |
+|---|---|---|
+| Announcement to prevote, median | 78, 74, 67 | 496, 4,106, 837 |
+| Slowest | 109, 123, 118 | 1,008, 11,274, 3,709 |
+| Prevotes missed, of about 60 | 0, 0, 0 | 32, 60, 49 |
+| Slot start to announcement, median | 88, 67, 64 | 169, never, 266 |
+| Payments in its own blocks, median | 1,689, 1,645, 1,695 | 156, 338, 73 |
+| Turns missed, of 12 to 15 | 0, 0, 0 | 0, 7, 4 |
+| Main thread, cores | 0.40, 0.37, 0.35 | 0.96, 0.97, 0.97 |
+| All threads | 1.78, 1.65, 1.55 | 1.75, 1.82, 1.81 |
+| Peak memory, MB | 810, 817, 827 | 535, 558, 540 |
+
+The two versions took turns, beside the run on 40 GB. The machine's cores waited 1.8 s in all for its host.
+[The journal](../decisions/ordo/ordo-less-work.md) has each change's gain.
 
 ## `lab bench rate`, at `3e35be7e9`
 

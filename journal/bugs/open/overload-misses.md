@@ -4,7 +4,7 @@ These are in `lab/scenarios/excess/`, but for the last, and are expected to fail
 
 | Scenario | Bound | Seen | Cause |
 |---|---|---|---|
-| `restart` | A vote within 7 s of the start | 8 to 10 s | [Both cores are full](../../decisions/speed/a-quicker-start.md#the-claim-beside-the-import) until the node is caught up |
+| `restart` | A vote within 7 s of the start | [7.3 to 9.5 s](../../runs/beside-4ade88f4.md) | [Both cores are full](../../decisions/speed/a-quicker-start.md#the-claim-beside-the-import) until the node is caught up |
 | `half-down` | No finality for at most 12 s | 17.9 s, which also fails the checker's bound on pauses | The same, on one core |
 | `twice`, `fourfold` | 3,060 finalized a second | 1,701 and 2,303 on crowded cores, and 2,840 and 2,670 on quiet ones before | Full cores, and nodes that are not warm yet. See below |
 | Those and `mixed` | A p99 of 2 s | 3.6 to 4.6 s, and 2.3 to 2.9 on quiet cores before | Up to 6,144 are taken before an address is held, which is over 2 s of work there. Fewer would refuse 4,000 a second that begin at once |
