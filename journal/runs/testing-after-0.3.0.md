@@ -79,3 +79,20 @@ Each was judged by reading alone, by someone who had not written it.
 | The simulator's `Punctuality` | It failed in run -7 of seed 1, and counts that lag under [an open bug](../bugs/open/liar-goes-first-after-a-start.md). Two readers narrowed that to empty slots beside a traitor. It does not ask whose slots they were |
 | The recorder's P11 | Stricter, but for the 500 ms after a restart |
 | Ordo's tests of terms and of trees, `PairSignerTest`, the simulator's bans and saved headers | As strict. The test of trees failed once in the full run, perhaps because it forged a vote of an old round. That was not reproduced |
+
+## A tester of the mends, beside the work on speed
+
+It ran on three crowded cores, from `779628a2b` to `c20f5e9fe`, and found [`retried-run-passes-the-door`](../bugs/fixed/retried-run-passes-the-door.md), [`paced-client-crawls-for-minutes`](../bugs/fixed/paced-client-crawls-for-minutes.md) and [what remains of a skip's term](../bugs/open/skip-leaves-term-above-chain.md).
+
+These held, in one run each: Ordo's export, killed at 67 points; exports from its folders of 0.2.0 and 0.3.0; the door with 600 keys, sentries, a signer and a stall, before its share by priority; the adoption of 12,000 payments; slowed members with forged signatures and kills; and a record of 24,439 payments under faults.
+Of 119 earlier bugs' cases, 56 ran, and held.
+
+| Not traced | |
+|---|---|
+| In that record a flooded Ordo validator answered 719 submissions after over 8 s, and 1,921 not at all | It was short of CPU. That looks like [`refusals-fill-ordo`](../bugs/open/refusals-fill-ordo.md) |
+| The checker flagged seven busy refusals | The five that were read had short eras |
+| Under the rule of being heard, twins behind sentries of 0.3.0 did not resume in five runs | There was no control |
+
+Nobody but their authors has read the tests that were restated for the door's share by priority, in both clients, or `WordsTest`, or the simulator's forgetting of given-up blocks. No tester has tried that door in an overload.
+
+The first full CI with this work failed in three places: a planted bug's patch no longer applied, a static check, and a stand-in of Ordo's tests lacked a method. Each was mended.

@@ -6,7 +6,8 @@
 
 **Fix.** An answer is judged by what it took beyond the least ping on that connection, up to 2 s. The last three pings would not do, since they wait in the same queue as the bodies. A node that rests now pings a new peer too, once.
 
-**The fix is not shown to work.** The cause was found by reading. `NearPeersTest.aFarPeerIsNotTakenForAFullLink` fetches 60 bodies in at most six round trips, but it passes with the allowance set to 0 too, so it must be replaced.
-Our guess is that its node counts as loaded, which doubles its timeouts. The tester's case was not run again.
+**Test.** `NearPeersTest.aFarPeerIsNotTakenForAFullLink` fetches 60 bodies in nine round trips, and has not done so after 30 with the allowance set to 0.
+Its first form demanded six, and passed without the fix: its node let blocks wait to be executed, and so had timeouts five times as long. A real node that is busy with its imports gains as little from the fix.
+The cause was found by reading, and the tester's case was not run again.
 
 **Cost.** A peer that answers every ping late can have its own slow answers count as quick. Others' slow answers still halve the window. A peer of 0.2.0 takes no pings, and is judged as before.

@@ -69,14 +69,16 @@ class NearPeersTest {
           Stream<Blocks.Item> run =
               chain.stream().dropWhile(item -> !item.header().hash().equals(top));
           behind.hear(server, new Blocks(id, run.limit(count).toList()));
+          // At once, since a node whose blocks wait has longer timeouts, and takes any answer for
+          // quick.
+          chain
+              .reversed()
+              .forEach(item -> behind.handle(new Event.Executed(item.header().hash(), true)));
         }
       }
-      chain
-          .reversed()
-          .forEach(item -> behind.handle(new Event.Executed(item.header().hash(), true)));
     }
 
-    assertThat(roundTrips).as("a window that stays at four takes fifteen").isLessThanOrEqualTo(6);
+    assertThat(roundTrips).as("a window that stays at four takes fifteen").isLessThanOrEqualTo(9);
   }
 
   @Test
