@@ -11,7 +11,8 @@
 
 The checker failed both runs. In that of `4ade88f4` they also gave out nonces that they had accepted.
 
-**Cause.** Not traced. We guess that the door counts an era's blocks from the node's own head, and that the lab's wallets take their era's birth from the same node. We have not told how many of the expired had been accepted, and how many refused until they expired.
+**Cause.** In the newer run all 871 had been accepted, and were later called `invalid`. Their node's head was 46 to 109 blocks behind a quick node's when it took them, and its status still said `caughtUp`.
+`WaitLimit.endsTooSoon` counts what is left of an era from the node's own head, and the lab's wallets take their era's birth from the same node. So the door sees most of an era where the chain has little or none. Ordo was not tried.
 
 **A cure to try.** Count what is left of an era from the highest block that a quorum has shown, and refuse as busy what would not fit. An Ordo that has given up pooling also sees little of the backlog, so its door needs the same test.
 
