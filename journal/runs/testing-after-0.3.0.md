@@ -93,6 +93,13 @@ Of 119 earlier bugs' cases, 56 ran, and held.
 | The checker flagged seven busy refusals | The five that were read had short eras |
 | Under the rule of being heard, twins behind sentries of 0.3.0 did not resume in five runs | There was no control |
 
-Nobody but their authors has read the tests that were restated for the door's share by priority, in both clients, or `WordsTest`, or the simulator's forgetting of given-up blocks. No tester has tried that door in an overload.
+No tester has tried the door's share by priority in an overload. A second reader judged the tests that changed, by reading:
+
+| Test | Verdict |
+|---|---|
+| `WaitLimitTest` | As strict under the new rule, but that no case now shows that an aged backlog of under a sixteenth of a block is never long |
+| P321 | Weaker than before, and it left out the refusals for a gap. It now has them |
+| Ordo's tests of its door, `WordsTest`, `NearPeersTest`, and the simulator's forgetting of given-up blocks | As strict, or rightly replaced |
+| The case `skip-leaves-term-above-chain` on real processes, which had given way to `SkipStoriesTest` | **Not as strict,** since the stories have no Ordo, and imitate the command. The case is back |
 
 The first full CI with this work failed in three places: a planted bug's patch no longer applied, a static check, and a stand-in of Ordo's tests lacked a method. Each was mended.
