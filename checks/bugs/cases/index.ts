@@ -15,6 +15,7 @@ import { joinedNode, refusedForFunds } from "./pays-twice.js";
 import { prunedPeers } from "./pruned-peers.js";
 import { rehearsal } from "./rehearse-skips-wallet-payments.js";
 import { lonePartner } from "./safe-to-stop-beside-lone-partner.js";
+import { termAboveChain } from "./skip-leaves-term-above-chain.js";
 import { spreadNonces } from "./spread-nonces-trickle.js";
 import { subsquidDates } from "./subsquid-dates-1970.js";
 import { surrounded } from "./surrounded.js";
@@ -25,6 +26,7 @@ import { missedVotes, rewardsAgain } from "./wrong-counters.js";
 /** The longest come first. */
 export const CASES: Case[] = [
   oldHistory,
+  termAboveChain,
   surrounded,
   badGhost,
   prunedPeers,
