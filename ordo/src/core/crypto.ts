@@ -1,7 +1,9 @@
 /** BLAKE2b (E3), Ed25519 (E7), sr25519 (H6) and ECDSA (H8). */
 
 import { createHash } from "node:crypto";
-import secp256k1 from "secp256k1/bindings.js";
+import { createRequire } from "node:module";
+import { isMainThread } from "node:worker_threads";
+import type Secp256k1 from "secp256k1/bindings.js";
 import sodium, { type Operation } from "sodium-native";
 import binding from "sodium-native/binding.js";
 import { bufferOf } from "./bytes.js";
@@ -84,6 +86,16 @@ export const verifiers = [
   verifyExactly,
 ];
 
+let loadedSecp256k1: typeof Secp256k1 | undefined;
+
+/** Its binding aborts the process if a thread is ended while loading it, so threads do that only at need. */
+function secp256k1(): typeof Secp256k1 {
+  return (loadedSecp256k1 ??= createRequire(import.meta.url)("secp256k1/bindings.js"));
+}
+
+// A broken installation shows at the start.
+if (isMainThread) secp256k1();
+
 /** (n - 1) / 2, for the order n of secp256k1. */
 const MAX_S = fromHex("0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0");
 
@@ -108,7 +120,7 @@ export const SCHEMES = {
     const [rs, digest] = [signature.subarray(0, 64), blake2b(message)];
     let key;
     try {
-      key = secp256k1.ecdsaRecover(rs, signature[64], digest);
+      key = secp256k1().ecdsaRecover(rs, signature[64], digest);
     } catch (error) {
       if (/could not be (parsed|recover)/.test((error as Error).message)) return false;
       throw error;
